@@ -73,6 +73,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [one-fetcher](one-fetcher.md): one queue, one budget and one score for both layers.
 - [returners](returners.md): where their seconds go, smaller legs, serving from spare uplink, and one journey after a cut across the threshold.
 - [a-lagging-node](a-lagging-node.md): paying for each transfer once, and why that gained nothing where we looked.
+- [rebuilding-blocks](rebuilding-blocks.md): asking for all that is missing, one budget, the room after a stall, and the half of lagging that pays.
 - [return-of-the-quorum](return-of-the-quorum.md): from a blackout or a cut back to finality.
 
 ## How does a transfer reach a block without being lost?

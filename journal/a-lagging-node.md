@@ -1,5 +1,7 @@
 # A lagging node
 
+Most of this mode has since been [deleted](rebuilding-blocks.md#lagging-half-of-it-pays).
+
 ## The problem
 
 A node left the relay only while it lacked 12 slots of *blocks*. One whose engine was as far behind went on taking relayed transfers, and then got them again in blocks.

@@ -153,6 +153,8 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A kill tore a line of `signatures.log`](signing-a-torn-line-in-the-log.md)
 
 ## Catching up and the network
+- [A node that restarted under load said `syncing` until the load ended](overload-1-a-returner-never-served.md)
+- [Finality stopped with all stake up, while few nodes held a backlog](overload-2-finality-stopped-after-a-flood.md)
 - [One peer's jitter kept all of a host's links on TCP](datagrams-one-peers-jitter.md)
 - [A link could keep to the worse of its two carriers](datagrams-slower-than-tcp.md)
 - [A peer could aim one node's datagrams at another](datagrams-tickets-passed-on.md)
