@@ -24,7 +24,7 @@ func (c *Client) Grant(ctx context.Context, owner ledger.Address, grant *ledger.
 	if err := grant.Check(); err != nil {
 		return rest.GrantStatus{}, err
 	}
-	return fresh(ctx, c, time.Now(), func(ctx context.Context, node Node) (rest.GrantStatus, uint64, error) {
+	return readToShow(ctx, c, func(ctx context.Context, node Node) (rest.GrantStatus, uint64, error) {
 		status, err := rest.ReadGrantStatus(owner, grant, c.rowsAt(ctx, node, 0))
 		return status, status.Block.TimeMs, err
 	})
@@ -179,7 +179,11 @@ func listOpen[Page, Item any](
 	var asking sync.WaitGroup
 	for i, node := range c.nodes {
 		asking.Go(func() {
-			if err := listAt(node); err != nil {
+			err := c.usable(ctx, i) // A node of another chain would list nothing, and call that whole.
+			if err == nil {
+				err = listAt(node)
+			}
+			if err != nil {
 				errs[i] = c.blame(i, err)
 			}
 		})

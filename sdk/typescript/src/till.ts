@@ -10,7 +10,7 @@ import {
   UnavailableError,
   type Failure,
 } from "./errors.js";
-import { freshEnd, stopwatch, type Chain } from "./fresh.js";
+import { freshEnd, stopwatch } from "./fresh.js";
 import { ANSWER_TIMEOUT_MS, type Node } from "./node.js";
 import { HEDGE_DELAY_MS } from "./nodes.js";
 import { backOffMs } from "./overload.js";
@@ -19,6 +19,7 @@ import { ISSUED_EARLY_MS, paidTowards } from "./request-terms.js";
 import { fetchHeader } from "./run.js";
 import { search } from "./search.js";
 import { Deadline, pause, RETRY_PAUSE_MS } from "./time.js";
+import type { StrictChain } from "./verdict.js";
 
 const [POLL_LIMIT, SEARCH_LIMIT] = [20, 1000];
 const HANDOFF_POLL_MS = 2000;
@@ -59,7 +60,7 @@ export type RequestOutcome =
   | { status: "unknown"; cause: UnavailableError };
 
 export async function awaitPayment(
-  chain: Chain,
+  chain: StrictChain,
   clock: ProvedClock,
   request: PaymentRequest,
   { timeoutMs = Infinity, signal }: AwaitOptions,
@@ -91,12 +92,14 @@ export async function awaitPayment(
 }
 
 /** Says that there is none only if a search proves it, or a trusted node says so. */
-export async function paymentsOf(given: Chain, request: PaymentRequest, signal = new AbortController().signal) {
+export async function paymentsOf(chain: StrictChain, request: PaymentRequest, signal = new AbortController().signal) {
   if (!request.reference) return [];
-  const chain = { ...given, maxAgeMs: 0 }; // An age that suits a display must not hide a payment.
   const [sale, passedMs] = [new Sale(chain, request, signal), stopwatch()];
   const found = await sale.payments([]);
-  if (found.length > 0 || (!chain.verifier && sale.isListed)) return found;
+  if (found.length > 0) return found;
+  const gap = await chain.predecessors.gapSince(request.issuedMs, signal);
+  if (gap) throw gap;
+  if (!chain.verifier && sale.isListed) return found;
   const outcome = await sale.searchBlocks(passedMs);
   return outcome.status === "paid" ? [{ amount: outcome.amount, receipt: outcome.receipt }] : [];
 }
@@ -106,7 +109,7 @@ export async function paymentsOf(given: Chain, request: PaymentRequest, signal =
  * If none answers it gives no date, which hides nothing.
  */
 export async function dateOfSale(
-  chain: Chain,
+  chain: StrictChain,
   undated: PaymentRequest,
   nowMs: number,
   signal = new AbortController().signal,
@@ -132,7 +135,7 @@ class Sale {
   #answers: PromiseSettledResult<void>[] = [];
 
   constructor(
-    readonly chain: Chain,
+    readonly chain: StrictChain,
     readonly request: PaymentRequest,
     readonly signal: AbortSignal,
   ) {
@@ -177,10 +180,15 @@ class Sale {
   outlive(expiresMs: number, clock: ProvedClock): Promise<RequestOutcome> {
     const attempt = async () => {
       if ((await clock.mend(this.signal)) + Date.now() < expiresMs) return undefined;
-      // The search must reach the expiry, even if it accepts an aged block, or our clock is slow and a liar plays along.
+      // The search must reach the expiry, even if our clock is slow and a liar plays along.
       const { timeMs } = await freshEnd(this.chain, this.signal);
       clock.advance(timeMs);
-      return timeMs > expiresMs + this.chain.maxAgeMs + 1000 ? this.searchBlocks().catch(giveUp) : undefined;
+      const outcome = timeMs > expiresMs + 1000 ? await this.searchBlocks().catch(giveUp) : undefined;
+      const error =
+        outcome?.status === "expired" && (await this.chain.predecessors.gapSince(this.request.issuedMs, this.signal));
+      return error
+        ? { status: "unknown" as const, cause: new UnavailableError([{ url: "the chain", error }]) }
+        : outcome;
     };
     let misses = 0;
     const giveUp = (error: unknown): RequestOutcome => {
