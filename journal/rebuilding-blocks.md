@@ -9,7 +9,13 @@ A node asked each peer for 512 transfers in a round trip, dropped its progress a
 
 Real runs had two shared AMD EPYC cores for the nodes and one for the lab, on a machine with a load of 30 to 40. Every run is listed. Each row adds to the one above, and figures are seconds.
 
-TABLE
+| | A returner serves: virtual | Real | After an outage, the longest gap in finality; the p99 of new payments: virtual | Real | After a cut, the longest gap |
+|---|---|---|---|---|---|
+| `b180da5f` | Not under load | Not under load | 10.3; 15.2 | 16 to 26; 21 to 30, measured earlier | 25.6 |
+| No lagging | 32.1 | | | | |
+| All is asked for at once, under one budget | 34.5 | | 4.4; 7.0 | | 8.2 |
+| The room, and spare uplink | 26.3, 25.8 | 42 | 3.8; 6.2 | Not traced; **15.1**. 7.9; **over 14** | 3.1, 3.6 |
+| The room grows slowly after a stall | | 34 | | 5.2; 7.8 | |
 
 The first two columns are `return-under-load`, and the next two `outage-in-a-flood`, both in scenarios/virtual. In the last, a host with 60% of the stake takes 80,000 payments with memos while it is cut off from six others.
 
@@ -30,7 +36,11 @@ So that part stays, and goes only by the engine.
 
 `tight-peak` was cut to 16 nodes on two cores, and to 90 s:
 
-TIGHT
+| | p99, s | The slowest returner, s | MB a node |
+|---|---|---|---|
+| `b180da5f` | 5.35, 6.61 | 14.5, 14.4 | 358, 358 |
+| With all that is described here, and with tracing | 5.35 | 15.2 | 371 |
+| With the rest of that day's fixes too, in turn with the first row | 6.31, 6.30 | 15.0, 15.0 | 377, 381 |
 
 ## Asking for all of it
 
@@ -74,7 +84,7 @@ What putting fetches by hash under the budget gains by itself was not measured.
 **Wrong guesses.** At first a quick small block only kept the room. On slow links a node that had seen three slow rounds then stayed at 2,271 while others' blocks of 3,900 were quick. Such a block now vouches for twice its size.
 And we thought that starting small after a stall was enough. But a returner's full block of transfers that had spread was quick, so the holder's next had 16,384, and took 5.7 and 8.5 s. Hence the slow growth.
 
-**The price** is that the backlog of `outage-in-a-flood` was gone after 81 s, against 79 without the slow growth.
+**The price** is a slower drain. In virtual time the backlog of `outage-in-a-flood` was gone at 67 s, against 58 with the old room and 68 with `b180da5f`. The slow growth added 2 s on real nodes.
 
 ## What stands in the way
 

@@ -66,7 +66,7 @@ type Config struct {
 	// Behind reports whether the node is syncing and has much to fetch, or has yet to reach the head since it
 	// started. Its line is then kept for blocks. It may be nil.
 	Behind func() bool
-	// FarBehind reports whether the node lags behind finality, and so takes no transfers from peers. It may be nil.
+	// FarBehind reports whether the node is far behind finality, and so takes no transfers from peers. It may be nil.
 	FarBehind func() bool
 	// Slow reports whether the node is short of processor time, and so should send fewer messages. It may be nil.
 	Slow func() bool
