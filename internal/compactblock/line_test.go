@@ -72,6 +72,22 @@ func TestAReconstructionThatKeepsGainingIsNotGivenUp(t *testing.T) {
 	})
 }
 
+func TestABusyLinePutsOffTheFetchOfAWholeBlockOnlyForAWhile(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		nodes, block := distant(t, 2, 2e6), blockOf(ledger.TransfersMax)
+		nodes[0].Offer(block)
+		finish := nodes[1].begin(block, nodes[0])
+		var fill sync.WaitGroup
+		defer fill.Wait()
+		fill.Go(func() { mustFill(t, finish, block) })
+		for _, want := range []bool{true, false} {
+			if time.Sleep(yieldsFor * timeoutDefault * 3 / 5); nodes[1].Flowing(block.Header.Hash()) != want {
+				t.Errorf("flowing is %t with %d transfers here", !want, nodes[1].fetched())
+			}
+		}
+	})
+}
+
 func TestATrickleKeepsNoReconstructionGoingAndPutsOffNoFetch(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		nodes, block := distant(t, 2, 0), blockOf(ledger.TransfersMax)
@@ -94,30 +110,43 @@ func TestATrickleKeepsNoReconstructionGoingAndPutsOffNoFetch(t *testing.T) {
 	})
 }
 
-func TestOnAFullLineTheOldestBlockComesFirstAndLittleComesTwice(t *testing.T) {
-	p2ptest.Bubble(t, func(t *testing.T) {
-		const blocks, transfers = 4, 4000 // The line needs a second for each.
-		nodes := distant(t, 5, 6e6)
-		var fills sync.WaitGroup
-		var order []int
-		var mu sync.Mutex
-		for i := range blocks {
-			block := blockOf(transfers + i)
-			for _, n := range nodes[1:] {
-				n.Offer(block)
-			}
-			finish := nodes[0].begin(block, nodes[1+i])
-			fills.Go(func() {
-				mustFill(t, finish, block)
-				mu.Lock()
-				defer mu.Unlock()
-				order = append(order, i)
-			})
-			time.Sleep(roundTrip)
+// fillSix has a node fill six blocks that come a round trip apart. It returns which was whole first, and how many times over they were sent.
+func fillSix(t *testing.T, bitsPerSecond uint64) (first int, copies float64) {
+	const blocks, transfers = 6, 5000
+	nodes := distant(t, 9, bitsPerSecond)
+	var fills sync.WaitGroup
+	filled := make(chan int, blocks)
+	for i := range blocks {
+		block := blockOf(transfers + i)
+		for _, n := range nodes[1:] {
+			n.Offer(block)
+			n.mu.Lock()
+			n.cached[i].keepUntil(time.Now().Add(time.Minute)) // For the count.
+			n.mu.Unlock()
 		}
-		fills.Wait()
-		if count := sent(nodes...); !slices.IsSorted(order) || count > blocks*transfers*5/4 {
-			t.Errorf("they came in the order %v, and %d transfers were sent", order, count)
+		finish := nodes[0].begin(block, nodes[1+i])
+		fills.Go(func() {
+			mustFill(t, finish, block)
+			filled <- i
+		})
+		time.Sleep(roundTrip)
+	}
+	fills.Wait()
+	return <-filled, float64(sent(nodes...)) / (blocks * transfers)
+}
+
+func TestNoSecondCopyIsAskedForWhileAnswersAreComing(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		if _, copies := fillSix(t, 100e6); copies > 1.25 {
+			t.Errorf("the blocks were sent %.2f times", copies)
+		}
+	})
+}
+
+func TestOnALineThatIsSlowerThanTheChainEveryBlockComesAndTheOldestFirst(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		if first, _ := fillSix(t, 8e6); first != 0 {
+			t.Errorf("block %d came first", first)
 		}
 	})
 }
