@@ -174,6 +174,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [explorer](explorer.md): a receipt checked in the browser, whose word that takes, and history for the plots.
 - [a-request-paid-twice](a-request-paid-twice.md): a request's payments, the shop's height, and a client's own writes.
 - [marks](marks.md): the ledger pays a payee and reference once, a mark that goes ahead of a plain payment, and what both cost.
+- [only-a-fresh-block-says-no](only-a-fresh-block-says-no.md): the types that keep an age for display, and a node's word for the time, from any verdict.
 - [naming-payments](naming-payments.md): one name is one payment, and the guesses that went.
 - [reads-about-now](reads-about-now.md): a head lives for 1.5 s, and a read waits for the next.
 - [refunds-of-old-sales](refunds-of-old-sales.md): the ledger's step for every sale.
@@ -249,4 +250,3 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [fewer-pages-on-internals](fewer-pages-on-internals.md): 37,600 words on how it works, cut to under 15,000, and where the rest went.
 - [counting-the-code](counting-the-code.md): constants, timers, protocols and routes, before and after the redesigns.
 - [splitting-the-core](splitting-the-core.md): safety, the pacemaker and start-up as three packages, with equal traces.
-- [only-a-fresh-block-says-no](only-a-fresh-block-says-no.md): the types that keep an age for display, and a node's word for the time, from any verdict.
