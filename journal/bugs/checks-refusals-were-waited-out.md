@@ -7,4 +7,7 @@ And the journal said that `stranded` sent the legacy node a late transfer, which
 
 **Fix.** Such a refusal now fails the test, unless the node has met a fault or finality has paused there. The balance by height must be the same. The late transfer is back.
 
+The first form of the rule knew of a fault only if the test had sent a signal, and so failed a node whose consensus process had just stopped on a full disk, 30 ms after it was started again.
+A start now counts too, and a fault lasts until the node gives a balance that the old process's lease cannot cover.
+
 **Test.** `requireFairRefusal`, in test/e2e/consensus/crash_test.go, and the scenario `stranded`.

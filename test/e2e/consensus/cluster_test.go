@@ -65,7 +65,8 @@ type node struct {
 	running  map[home.Part]*exec.Cmd
 
 	gaveBalance *rest.Account // The last finalized one, since its engine started.
-	disturbed   bool          // Whether it has been signalled since then.
+	// disturbedAt is when a part was last signalled or started, until the node has given a balance that no earlier lease covers.
+	disturbedAt time.Time
 }
 
 // newCluster lays out a home for each count of validators, all deposited in genesis. The first node mines.
@@ -169,7 +170,7 @@ func (c *cluster) startFaulty(part home.Part, n *node) (orders io.Writer) {
 func (c *cluster) launch(part home.Part, n *node, spec process.Spec) {
 	child, err := process.Start(context.Background(), spec)
 	c.must(err)
-	n.running[part] = child
+	n.running[part], n.disturbedAt = child, time.Now()
 	if part == home.EnginePart {
 		n.gaveBalance = nil
 	}
@@ -191,7 +192,7 @@ func (c *cluster) signal(part home.Part, signal os.Signal, nodes ...*node) {
 	for _, n := range nodes {
 		if child := n.running[part]; child != nil {
 			c.must(child.Process.Signal(signal))
-			n.disturbed = true
+			n.disturbedAt = time.Now()
 		}
 	}
 }

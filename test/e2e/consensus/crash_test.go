@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/client"
+	"github.com/larchmont-pay/larchmont/internal/consensus/startup"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
@@ -193,7 +194,10 @@ func (c *cluster) finalAccount(n *node, address ledger.Address) (account rest.Ac
 	c.await("it gives a finalized balance", func(n *node) bool {
 		before, _ := n.Handoff(c.Context()) // An engine that is down gives no balance either.
 		if account, err = n.Account(c.Context(), address, rest.ViewFinalized); err == nil {
-			n.gaveBalance, n.disturbed = new(account), false
+			lease := startup.LeaseSlots * time.Duration(c.file.Beacon().SlotMs) * time.Millisecond
+			if n.gaveBalance = new(account); time.UnixMilli(int64(account.Block.TimeMs)).Sub(n.disturbedAt) > lease {
+				n.disturbedAt = time.Time{}
+			}
 		} else if n.gaveBalance != nil {
 			c.requireFairRefusal(n, before.Sync.FinalizedHeight, err)
 		}
@@ -212,7 +216,7 @@ func (c *cluster) requireFairRefusal(n *node, finalHeight uint64, refusal error)
 	final, err := n.Block(c.Context(), finalHeight)
 	c.must(err)
 	pause := min(time.Duration(c.file.Beacon().SlotMs)*time.Millisecond, 1500*time.Millisecond) // A lease's least, or a head's life.
-	if age := refusedAt.Sub(time.UnixMilli(int64(final.TimeMs))); !n.disturbed && age < pause {
+	if age := refusedAt.Sub(time.UnixMilli(int64(final.TimeMs))); n.disturbedAt.IsZero() && age < pause {
 		c.Fatalf("%s has a finalized block that is %v old, and refuses: %v", n.home, age, refusal)
 	}
 }
