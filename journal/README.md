@@ -213,6 +213,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [steady-tests-consensus](steady-tests-consensus.md): why tests of consensus and the platform failed now and then, and what ends each kind.
 - [steady-tests-engine](steady-tests-engine.md): the same for the engine and the libraries.
 - [steady-tests-processes](steady-tests-processes.md): how near the tests on real processes come to their limits on few cores.
+- [testers-after-b180da5f](testers-after-b180da5f.md): what testers found in that release and in its fixes, and why four checks failed.
 - [audit](audit.md): a second checker, written from the documents alone.
 - [promises](promises.md): what changed in the check from outside, and what its runs found.
 - [reading-the-changed-tests](reading-the-changed-tests.md): which tests are less strict than at the first release.
