@@ -15,7 +15,7 @@ Real runs had two shared AMD EPYC cores for the nodes and one for the lab, on a 
 | No lagging | 32.1 | | | | |
 | All is asked for at once, under one budget | 34.5 | | 4.4; 7.0 | | 8.2 |
 | The room, and spare uplink | 26.3, 25.8 | 42 | 3.8; 6.2 | Not traced; **15.1**. 7.9; **16.8** | 3.1, 3.6 |
-| The room grows slowly after a stall | | 34 | | 5.2; 7.8 | |
+| The room grows slowly after a stall | | 34 | 4.7; 7.1 | 5.2; 7.8 | |
 
 The first two columns are `return-under-load`, and the next two `outage-in-a-flood`, both in scenarios/virtual. In the last, a host with 60% of the stake takes 80,000 payments with memos while it is cut off from six others.
 
