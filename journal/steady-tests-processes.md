@@ -76,3 +76,8 @@ That is looser than before. The node was not changed, and still refuses for that
 One case of `TestALongFetchEndsThoughFourSubnetsHoldItsServersSnapshots`, "the node is past all those", failed in a whole run. It then failed 2 runs of 14 at b180da5f, and 4 of 14 on later code.
 Its server sends no block until it has sent a chunk, takes 12 s over each, and drops a snapshot after 16. So the first chunk was a lottery, and a run that failed had been sent nothing at all.
 In 23 runs of 23 that got a chunk in time, the node had caught up 53 s after it. That case now gets its first chunk at once, so the node always has a snapshot to lose. The limit is unchanged.
+
+## An attack that did not get its votes
+
+`TestANotarizedBlockOutlivesItsRound` stopped with "too few voted, so this shows nothing" once [one more `here` vote](bugs/record-8-reads-were-refused-for-11-s-of-a-stall.md) had shifted the simulator's random delays.
+Its set-up failed so on 4 seeds of 24 before that change, and on 5 after it. The seeds and the limits are unchanged. The attacker now waits for its next chance, and the round that it missed must end in time too.

@@ -20,20 +20,30 @@ func TestANotarizedBlockOutlivesItsRound(t *testing.T) {
 		s := newSiege(t, seed, 3333)
 		s.lookOnline()
 		groups := [][]*node{s.honest[:3], s.honest[3:5], s.honest[5:]}
-		parent := s.await(func(parent *beacon.Block) bool { return s.leadingRanks(parent) >= 5 })
-		notarized := slices.Concat(s.rivalsOf(parent, 4, 1), s.rivalsOf(parent, 3, 1), s.rivalsOf(parent, 2, 1))
-		worse, best := s.rivalsOf(parent, 5, forks), s.rivals(parent, 3)
-		s.wait(4 * slotMs / 2) // Until the fourth rank is due everywhere.
-		for i, block := range notarized {
-			s.show(block, core.Fetched, slices.Concat(groups[(i+1)%3], groups[(i+2)%3])...)
+		var parent *beacon.Block
+		var notarized, worse []*beacon.Block
+		unvoted := func(block *beacon.Block) bool { return s.certificate(block) == nil }
+		// In about one round of six too few vote for one of the three, and the attacker waits for its next chance.
+		for tries := 0; tries == 0 || tries < 4 && slices.ContainsFunc(notarized, unvoted); tries++ {
+			if tries > 0 {
+				s.check(parent)
+			}
+			parent = s.await(func(parent *beacon.Block) bool { return s.leadingRanks(parent) >= 5 })
+			notarized = slices.Concat(s.rivalsOf(parent, 4, 1), s.rivalsOf(parent, 3, 1), s.rivalsOf(parent, 2, 1))
+			worse = s.rivalsOf(parent, 5, forks)
+			best := s.rivals(parent, 3)
+			s.wait(4 * slotMs / 2) // Until the fourth rank is due everywhere.
+			for i, block := range notarized {
+				s.show(block, core.Fetched, slices.Concat(groups[(i+1)%3], groups[(i+2)%3])...)
+				s.wait(executeMs)
+			}
+			for i, group := range groups {
+				s.show(best[i], core.Fetched, group...) // So that none of the three is a head.
+			}
 			s.wait(executeMs)
-		}
-		for i, group := range groups {
-			s.show(best[i], core.Fetched, group...) // So that none of the three is a head.
-		}
-		s.wait(executeMs)
-		for _, block := range worse[later:] {
-			s.show(block, core.Fetched, s.honest...)
+			for _, block := range worse[later:] {
+				s.show(block, core.Fetched, s.honest...)
+			}
 		}
 		for i, group := range groups {
 			if !attack {
