@@ -733,3 +733,5 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A hang-up killed a node, with nothing logged](a-hang-up-killed-a-node-unlogged.md)
 - [No consent was asked before a genesis's first vote](genesis-no-consent-before-the-first-vote.md)
 - [A deleted folder of spare copies was not made again](spare-a-deleted-folder-was-never-made-again.md)
+- [An archive that lost its store ignored its own spare copies](spare-an-archive-ignored-its-own-copies.md)
+- [Interleaved holes in two nodes' spare copies stop both](spare-interleaved-holes.md)

@@ -1,6 +1,8 @@
 package catchup
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chain"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/execution/sparecopy"
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk/disktest"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -91,6 +94,34 @@ func TestTwoEnginesMakeUpForEachOthersDamagedSpareCopies(t *testing.T) {
 		for _, e := range engines {
 			e.awaitFinal(last)
 		}
+	})
+}
+
+func TestKnownIssueEnginesWhoseSpareCopiesHaveInterleavedHolesDoNotCatchUp(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		network := chaintest.NewNetwork(t)
+		blocks, _ := lostHistory(network, 100)
+		var engines []*engine
+		for _, holes := range [][]uint64{{40, 80}, {30, 60}} {
+			disk := vfs.NewMem()
+			copies := sparecopy.Open(disk, "spare", network.ChainID, nil)
+			for _, block := range blocks {
+				if !slices.Contains(holes, block.Header.Height) {
+					copies.Put(block.Header.Hash(), block)
+				}
+			}
+			copies.Close()
+			engines = append(engines, restore(t, network, blocks[:lastMined+3], disk, Config{}, engines...))
+		}
+		last := chaintest.Last(blocks)
+		for _, e := range engines {
+			_ = e.Follow(last, last)
+		}
+		var symptom error
+		if time.Sleep(3 * time.Minute); engines[0].Status().Tip.Height < last.Header.Height {
+			symptom = fmt.Errorf("it is at height %d of %d", engines[0].Status().Tip.Height, last.Header.Height)
+		}
+		knownissue.Shows(t, symptom)
 	})
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/execution/peers"
+	"github.com/larchmont-pay/larchmont/internal/execution/sparecopy"
 	"github.com/larchmont-pay/larchmont/internal/platform/disk"
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
@@ -164,6 +165,21 @@ func TestAnArchiveRebuildsBackToGenesisAndBansThoseWhoSendOtherBlocks(t *testing
 		page, err := node.Feed(query.FeedQuery{Accounts: []ledger.Address{node.Network.Address(0)}, CountMax: 1})
 		if err != nil || page.MissingBelow != 0 || page.Entries[0].At.Height > terminalHeight {
 			t.Fatalf("the feed from the beginning: %+v, %v", page, err)
+		}
+	})
+}
+
+func TestAnArchiveThatHasLostItsStoreRebuildsFromItsOwnSpareCopies(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		source, blocks := newArchive(t, 400)
+		spare := sparecopy.Open(vfs.NewMem(), "spare", source.ChainID(), nil)
+		for _, block := range blocks[1:] {
+			spare.Put(block.Header.Hash(), block)
+		}
+		node := fromSnapshot(t, source, blocks).Restart(source.Settings(), func(c *chain.Config) { c.Spare = spare })
+		wanted, _ := node.OlderBlock()
+		if join(t, node).round(t.Context(), wanted.Height, nil); node.Status().HistoryFrom != 1 {
+			t.Fatalf("its history began at %d, and now begins at %d", wanted.Height+1, node.Status().HistoryFrom)
 		}
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/peers"
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
 
 const (
@@ -21,6 +22,7 @@ const (
 	peersPerRound, strangersPerRound, strangersKnownMax = 8, 4, 1024
 	// restsPerStore leaves the chain free for four times as long as storing an answer took.
 	restsPerStore = 4
+	spareAtOnce   = 256
 
 	pauseMin, pauseMax = time.Second, time.Minute
 )
@@ -53,6 +55,7 @@ func (e *Exchange) Rebuild(ctx context.Context) {
 
 // round gives each of some hosts a stint. It returns the hosts that gave blocks and are not peers.
 func (e *Exchange) round(ctx context.Context, height uint64, strangers []p2p.PeerID) (helpful []p2p.PeerID) {
+	e.takeSpareCopies(ctx)
 	claimants := e.peersWhere(func(p *peers.Peer) bool { return p.HistoryFrom <= height && height <= p.Head.Height })
 	for _, id := range firstOf(claimants, peersPerRound) {
 		e.fetchFrom(ctx, id)
@@ -68,6 +71,34 @@ func (e *Exchange) round(ctx context.Context, height uint64, strangers []p2p.Pee
 		}
 	}
 	return firstOf(shuffled(helpful), strangersPerRound)
+}
+
+// takeSpareCopies needs no other host, and is all that an archive which has lost its store may have.
+func (e *Exchange) takeSpareCopies(ctx context.Context) {
+	for wanted, lacks := e.Chain.OlderBlock(); lacks && ctx.Err() == nil; wanted, lacks = e.Chain.OlderBlock() {
+		storing := time.Now()
+		var blocks []*ledger.Block
+		for next, transfers := wanted, 0; len(blocks) < spareAtOnce && transfers < ledger.TransfersMax; {
+			block := e.Chain.Spare().Block(next)
+			if block == nil {
+				break
+			}
+			blocks, transfers = append(blocks, block), transfers+len(block.Body.Transfers)
+			next = ledger.Ref{Height: next.Height - 1, Hash: block.Header.Parent} // There is no copy of the genesis's parent.
+		}
+		if len(blocks) == 0 {
+			return
+		}
+		older, err := e.Chain.CheckOlder(wanted, blocks)
+		if err == nil {
+			err = e.Chain.AddOlder(older)
+		}
+		if err != nil {
+			e.Logger.Debug("spare copies of old blocks could not be stored", "reason", err)
+			return
+		}
+		await.Sleep(ctx, restsPerStore*time.Since(storing))
+	}
 }
 
 // fetchFrom takes blocks from one host until it fails or its stint is over, and reports whether it gave any.
