@@ -26,7 +26,7 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// calledAt lets a node listen for its signer on any free port, and says which.
+// calledAt lets a node listen for its signer on any free port, and says which. It keeps that port through a restart.
 type calledAt struct {
 	sockets.Network
 
@@ -38,6 +38,9 @@ const signersPort = "127.0.0.1:1"
 func (c calledAt) Listen(ctx context.Context, kind, address string) (net.Listener, error) {
 	if address != signersPort {
 		return c.Network.Listen(ctx, kind, address)
+	}
+	if before := c.address.Load(); before != nil {
+		return c.Network.Listen(ctx, kind, *before)
 	}
 	socket, err := c.Network.Listen(ctx, kind, "127.0.0.1:0")
 	if err == nil {
@@ -114,6 +117,29 @@ func TestAValidatorsHomeBecomesASignerWhoseStandbyEndsTheStall(t *testing.T) {
 		}
 		if hasFault(rest.KeySilent, "")(first.State()) || hasFault(rest.KeySilent, "")(second.State()) {
 			t.Error("its two nodes took each other for twins")
+		}
+	})
+}
+
+// The signer has all the stake, and the standby starts in the stall. So there is no block by which the standby could get ahead.
+func TestASignerLeavesANodeWhoseEngineAnswersButCannotExecute(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		config := c.nodes[0].config
+		sick, standby := c.front(&config), c.front(&config)
+		c.cutPower(standby)
+		c.startSigner(config)
+		c.awaitSettling(sick)
+		c.start(standby)
+		c.awaitSettling(sick, standby)
+		c.cutPower(standby)
+
+		sick.Change(func(s *engineState) { s.Work = nil }) // Without the mined chain it can execute no payload.
+		sick.Wipe()
+		time.Sleep(12 * time.Second)
+		c.start(standby)
+		for range 3 {
+			c.awaitSettling(standby)
 		}
 	})
 }

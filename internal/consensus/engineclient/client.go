@@ -50,7 +50,7 @@ type Client struct {
 	events              chan planner.Event
 	configured, stopped chan struct{}
 	settings            atomic.Pointer[engineapi.Configuration]
-	agreed              atomic.Bool
+	agreed, lags        atomic.Bool
 	peerAddress         atomic.Value
 	stallMs             atomic.Uint64
 	trouble             atomic.Pointer[error]
@@ -95,6 +95,7 @@ func (c *Client) Run(ctx context.Context) {
 		actions, wakeMs := c.planner.Step(nowMs, events...)
 		timer.Reset(time.Duration(wakeMs-nowMs) * time.Millisecond)
 		c.agreed.Store(c.planner.Agreed())
+		c.lags.Store(c.planner.Lags())
 		c.engineRun.Store(new(c.planner.EngineRun()))
 		c.noteTrouble(ctx, c.planner.Trouble())
 		for _, action := range actions {
@@ -198,6 +199,9 @@ func (c *Client) noteTrouble(ctx context.Context, trouble error) {
 
 // Trouble says what keeps the engine from following, or is nil.
 func (c *Client) Trouble() error { return *c.trouble.Load() }
+
+// CannotExecute reports whether the engine is in [Client.Trouble], or answers but [planner.Planner.Lags].
+func (c *Client) CannotExecute() bool { return c.Trouble() != nil || c.lags.Load() }
 
 // PeerAddress is the engine's last [engineapi.Configuration.PeerAddress]. It is empty while the engine is down.
 func (c *Client) PeerAddress() string {

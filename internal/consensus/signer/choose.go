@@ -141,7 +141,7 @@ func (c *chooser) whyMove(now time.Time, to *candidate) string {
 	case now.Before(c.keptUntil), to.NoEngine && !served.NoEngine:
 	case !to.aheadSince.IsZero() && now.Sub(to.aheadSince) >= c.slot && !starting:
 		if served.NoEngine {
-			return "the other's engine is out of reach"
+			return "the other's engine is out of reach, or far behind"
 		}
 		return "the other has fallen behind"
 	case min(to.Unheard, tenure) > patience && (level || c.inTouch(to)):

@@ -342,7 +342,7 @@ type Node struct {
 	Position func() beacon.Position
 	// NoAdoption, unless nil, returns that of [core.Status].
 	NoAdoption func() string
-	// NoEngine, unless nil, reports whether the node's engine is out of reach.
+	// NoEngine, unless nil, reports whether the node's engine is out of reach, or seconds behind finality.
 	NoEngine func() bool
 	// Eras returns the proofs that close an era and later ones.
 	Eras func(from beacon.Era, limit int) []*beacon.EraProof

@@ -55,6 +55,7 @@ type Planner struct {
 	comparing
 	executing
 	choosing
+	lagging
 }
 
 // engineState is what the engine is believed to hold.
@@ -85,6 +86,7 @@ func (p *Planner) Step(nowMs uint64, events ...Event) (actions []Action, wakeMs 
 	p.compare()
 	p.execute()
 	p.choose()
+	p.timeLag()
 	wakeMs = nowMs + refreshMs
 	wakeAt := func(atMs uint64) {
 		if atMs > nowMs {
