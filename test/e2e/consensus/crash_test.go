@@ -191,7 +191,8 @@ func (c *cluster) requirePaidOnce(sent []wire.Hash, nodes ...*node) {
 // finalAccount waits out `syncing`, but only where [cluster.requireFairRefusal] allows it.
 func (c *cluster) finalAccount(n *node, address ledger.Address) (account rest.Account, err error) {
 	c.await("it gives a finalized balance", func(n *node) bool {
-		before, _ := n.Handoff(c.Context()) // An engine that is down gives no balance either.
+		before, unreported := n.Handoff(c.Context())
+		c.must(unreported)
 		if account, err = n.Account(c.Context(), address, rest.ViewFinalized); err == nil {
 			n.gaveBalance, n.disturbed = new(account), false
 		} else if n.gaveBalance != nil {

@@ -6,7 +6,7 @@ import { sleep, until } from "../drive/recorder.js";
 import { account, parseLedger } from "../protocol.js";
 
 // A pool takes over 2,048 for a backlog, and audits its payers from 16,384. Only some of the legacy miner's payments win their race.
-const [ORPHANS, PAYROLL, PAYMENTS] = [3000, 17_000, 80];
+const [ORPHANS, PAYROLL, PAYMENTS, BATCH] = [3000, 17_000, 80, 1000];
 // The nodes that are cut off must mine a few blocks before they miss their peers. Their forks lose by stake, whatever their work.
 const FAST = { mines: true, flags: ["--engine.hashes-per-second=3000"] };
 
@@ -17,10 +17,11 @@ export default async function (ctx) {
   const sign = (fields) => clients.sign("entrusted", { payee: net.accounts[22].address, amount: "1", fee: "2", reference: net.random.hex(16), memo: undefined, ...fields });
   const fund = (payer) => sign({ payee: payer.address, amount: "1000000" });
   const statusAt = async (node, { id }) => (await ctx.rec.call(node, "transfer", `/v1/transfers/${id}`, { id })).body?.status;
+  const areIncluded = async (node, list) => (await Promise.all(list.map((signed) => statusAt(node, signed)))).every((status) => status === "included");
   const need = async (what, ms, test) => (await until(ms, test)) || Promise.reject(new Error(`${what}, so the case was not played`));
   // The batches go together. A node that is cut off holds each for a peer's word, and takes none once its lease has ended.
-  const give = (node, list) => Promise.all(Array.from({ length: Math.ceil(list.length / 1000) }, async (_, i) => {
-    const { body } = await clients.batch(node, list.slice(1000 * i, 1000 * (i + 1)));
+  const give = (node, list) => Promise.all(Array.from({ length: Math.ceil(list.length / BATCH) }, async (_, i) => {
+    const { body } = await clients.batch(node, list.slice(BATCH * i, BATCH * (i + 1)));
     if (!body?.results?.every(({ status, problem }) => status || /keeps the transfer/.test(problem.detail))) throw new Error(`${node.name} did not take all, so the case was not played`);
   }));
   clients.light = true;
@@ -38,8 +39,8 @@ export default async function (ctx) {
   net.cut([[miner], [employer]]);
   ctx.rec.note("backlog", { nodes: [miner.name, employer.name] });
   await Promise.all([
-    give(miner, orphans).then(() => need("the miner did not mine them", 20_000, async () => (await statusAt(miner, orphans.at(-1))) === "included")),
-    give(employer, [funding]).then(() => need("the funding was not mined", 20_000, async () => (await statusAt(employer, funding)) === "included")).then(() => give(employer, payroll)),
+    give(miner, orphans).then(() => need("the miner did not mine them", 20_000, () => areIncluded(miner, orphans.filter((_, i) => i % BATCH === BATCH - 1)))),
+    give(employer, [funding]).then(() => need("the funding was not mined", 20_000, () => areIncluded(employer, [funding]))).then(() => give(employer, payroll)),
   ]);
   await clients.settled();
 
