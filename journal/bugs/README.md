@@ -104,6 +104,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 ## Clocks and keys
 - [Thousands of imported keys cast no vote for minutes, while `status` passed](keys-thousands-cast-no-vote.md)
 - [A signer stayed with a node whose engine had died](signer-stayed-with-a-node-that-had-no-engine.md)
+- [A signer stayed with a node whose engine answered but could not execute](signer-stayed-with-a-node-that-could-not-execute.md)
 - [A signer refused every vote, while its node passed `/readyz`](signer-refused-every-vote-and-its-node-was-ready.md)
 - [Right answers from a time server with no reference time were refused](clocks-a-time-server-with-no-reference-time.md)
 - [The image and the package brought no root certificates](clocks-no-root-certificates.md)
@@ -588,6 +589,8 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [With more calls at once than a node has room for, a backlog drains slowly (open)](known-U6-more-calls-than-connections.md)
 
 ## Checks that were wrong or blind
+- [A disk that a check lost or put back kept its spare copies](checks-lost-disks-kept-their-spare-copies.md)
+- [The judge of P23 excused every lost disk, and nothing required a node to take a transfer](checks-p23-excused-every-lost-disk.md)
 - [The judge of P41 excused every node for one node's trouble](checks-p41-excused-every-node.md)
 - [The judge of P61 asked for no waiver](checks-p61-asked-for-no-waiver.md)
 - [`/readyz` was judged as if it named a head](checks-readyz-was-judged-as-a-head.md)

@@ -130,9 +130,7 @@ func (t *trial) clear() (err error) {
 	t.killAll()
 	t.ports.Release()
 	for _, n := range t.nodes() {
-		for _, part := range home.Parts() {
-			err = errors.Join(err, os.RemoveAll(n.home.DataDir(part)))
-		}
+		err = errors.Join(err, n.home.RemoveChain(home.Parts()...))
 	}
 	return err
 }

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strconv"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
@@ -72,9 +73,15 @@ func (b *backups) copyNode(n *node, now time.Time) (err error) {
 	// In virtual time nothing is really stopped. But nothing else runs at so odd an instant as this.
 	time.Sleep(stopTakes + rand.N(time.Millisecond))
 	for _, part := range homeParts(b.fault.Part) {
-		err = errors.Join(err, cloneTree(n.home.DataDir(part), b.path(now, describe(n.Index, part))))
+		for _, dir := range n.home.ChainDirs(part) {
+			err = errors.Join(err, cloneTree(dir, b.copyOf(n, dir, now)))
+		}
 	}
 	return err
+}
+
+func (b *backups) copyOf(n *node, dir string, taken time.Time) string {
+	return b.path(taken, strconv.Itoa(n.Index), filepath.Base(dir))
 }
 
 func (b *backups) dropTooOld() {
@@ -100,9 +107,10 @@ func (b *backups) remove() {
 
 func (b *backups) restore(n *node) error {
 	for _, part := range homeParts(b.fault.Part) {
-		dir := n.home.DataDir(part)
-		if err := errors.Join(os.RemoveAll(dir), cloneTree(b.path(b.taken[0], describe(n.Index, part)), dir)); err != nil {
-			return err
+		for _, dir := range n.home.ChainDirs(part) {
+			if err := errors.Join(os.RemoveAll(dir), cloneTree(b.copyOf(n, dir, b.taken[0]), dir)); err != nil {
+				return err
+			}
 		}
 	}
 	b.fault.bit(n.Index, "milliseconds by which the disk went back", time.Since(b.taken[0]).Milliseconds())

@@ -92,12 +92,30 @@ func (h Home) MempoolDir() string { return h.path("mempool") }
 // SpareBlocksDir lies outside the chain data, so that it outlives a restore or a wipe of that on every node at once.
 func (h Home) SpareBlocksDir() string { return h.path("spare-blocks") }
 
+// ChainDirs lists the folders in which a part keeps blocks. It has lost the chain only if it has lost them all.
+func (h Home) ChainDirs(part Part) []string {
+	if part == EnginePart {
+		return []string{h.DataDir(part), h.SpareBlocksDir()}
+	}
+	return []string{h.DataDir(part)}
+}
+
+// RemoveChain deletes the [Home.ChainDirs] of stopped parts.
+func (h Home) RemoveChain(parts ...Part) (err error) {
+	for _, part := range parts {
+		for _, dir := range h.ChainDirs(part) {
+			err = errors.Join(err, os.RemoveAll(dir))
+		}
+	}
+	return err
+}
+
 // StoreDirs lists the folders of a part's stores.
 func (h Home) StoreDirs(part Part) []string {
 	if part == EnginePart {
-		return []string{h.DataDir(part), h.MempoolDir(), h.SpareBlocksDir()}
+		return append(h.ChainDirs(part), h.MempoolDir())
 	}
-	return []string{h.DataDir(part)}
+	return h.ChainDirs(part)
 }
 
 // LogFile is where a part that was started by [Home.Spec] prints.

@@ -2,6 +2,7 @@
 import { execFileSync, spawn } from "node:child_process";
 import fs from "node:fs";
 import { join } from "node:path";
+import { CHAIN_DIRS, copyIfThere } from "./disks.js";
 import { hasFlushed } from "./probes.js";
 import { parseJson, until } from "./recorder.js";
 
@@ -109,14 +110,13 @@ export class Devnet {
   // backUp copies a part's data while it is paused, which gives what a disk snapshot would.
   async backUp(node, part, name) {
     this.pause(node, part);
-    await fs.promises.cp(join(node.home, part), join(node.home, `${part}.${name}`), { recursive: true });
+    for (const dir of CHAIN_DIRS[part]) await copyIfThere(join(node.home, dir), join(node.home, `${dir}.${name}`));
     this.resume(node, part);
   }
 
   // An engine's disk takes its log of waiting transfers with it.
   async #remove(node, part) {
-    await fs.promises.rm(join(node.home, part), { recursive: true });
-    if (part === "engine") await fs.promises.rm(join(node.home, "mempool"), { recursive: true, force: true });
+    for (const dir of [...CHAIN_DIRS[part], ...(part === "engine" ? ["mempool"] : [])]) await fs.promises.rm(join(node.home, dir), { recursive: true, force: dir !== part });
   }
 
   async wipe(node, part) {
@@ -126,7 +126,7 @@ export class Devnet {
 
   async restore(node, part, name) {
     await this.#remove(node, part);
-    await fs.promises.cp(join(node.home, `${part}.${name}`), join(node.home, part), { recursive: true });
+    for (const dir of CHAIN_DIRS[part]) await copyIfThere(join(node.home, `${dir}.${name}`), join(node.home, dir));
     this.#note("restore", node, part);
   }
 

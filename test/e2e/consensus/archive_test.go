@@ -74,7 +74,7 @@ func TestUnderLoadAWipedArchiveComesToServeAReceiptFromBeforeTheHandoff(t *testi
 
 	for _, part := range home.Parts() {
 		c.kill(part, archive, ordinary)
-		c.must(errors.Join(os.RemoveAll(archive.home.DataDir(part)), os.RemoveAll(ordinary.home.DataDir(part))))
+		c.must(errors.Join(archive.home.RemoveChain(part), ordinary.home.RemoveChain(part)))
 	}
 	// So short a chain would be replayed, unless the nodes were told to start from a snapshot.
 	for _, n := range []*node{archive, ordinary} {
@@ -138,7 +138,7 @@ func TestUnderLoadAValidatorIsBackedUpAndRestoredBothInPlaceAndBesideItself(t *t
 	}
 
 	c.kill(home.EnginePart, validator)
-	c.must(os.RemoveAll(validator.home.DataDir(home.EnginePart)))
+	c.must(validator.home.RemoveChain(home.EnginePart))
 	run("node", "restore", file, "--home", string(validator.home))
 	c.start(home.EnginePart, validator)
 	c.oldestHeight(validator)

@@ -5,7 +5,6 @@ package consensus
 import (
 	"context"
 	"errors"
-	"os"
 	"slices"
 	"sync"
 	"testing"
@@ -89,7 +88,7 @@ func TestAHotelsBundlesAreRelayedProvedAndKeptThroughACrashAndALostDisk(t *testi
 	capture := c.bundle(front, hotel, hold.Capture(1000), ledger.Step{Kind: ledger.StepPay, From: hotel.Address(), To: payee, Amount: 100})
 	c.await("it takes the capture", func(n *node) bool { _, err := n.Submit(t.Context(), capture, 0); return err == nil }, front)
 	c.switchOff(c.nodes...)
-	c.must(os.RemoveAll(tills[1].home.DataDir(home.EnginePart)))
+	c.must(tills[1].home.RemoveChain(home.EnginePart))
 	c.start(home.EnginePart, c.nodes...)
 	c.start(home.ConsensusPart, c.nodes...)
 	c.await("the capture is final", func(n *node) bool {

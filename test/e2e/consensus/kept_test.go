@@ -134,7 +134,7 @@ func TestWhatWasCalledPendingOutlivesKillsBadDisksAndARestore(t *testing.T) {
 	c.must(os.RemoveAll(gateway.home.MempoolDir()))
 	c.start(home.EnginePart, gateway)
 	patient.sendThrough(func() { c.kill(home.EnginePart, gateway) })
-	c.must(os.RemoveAll(gateway.home.DataDir(home.EnginePart)))
+	c.must(gateway.home.RemoveChain(home.EnginePart))
 	c.nodeCommand(gateway, "restore", backup)
 	c.kill(home.EnginePart, witness)
 	c.start(home.EnginePart, witness, gateway)

@@ -3,7 +3,6 @@
 package consensus
 
 import (
-	"errors"
 	"os"
 	"strings"
 	"testing"
@@ -13,6 +12,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
+	"github.com/larchmont-pay/larchmont/test/e2e/harness"
 )
 
 // Very short slots make a chain, in a few minutes, that is longer than the consensus layer keeps.
@@ -33,7 +33,7 @@ func TestEitherLayerReturnsFromAnOldOrEmptyDisk(t *testing.T) {
 	absence := func(what string, blocks uint64, wipe bool, parts ...home.Part) {
 		for _, part := range parts {
 			if c.kill(part, returning); wipe {
-				c.must(os.RemoveAll(returning.home.DataDir(part)))
+				c.must(returning.home.RemoveChain(part))
 			}
 		}
 		sent = append(sent, c.pay(validator))
@@ -71,11 +71,10 @@ func TestAValidatorWhoseOneDiskIsPutBackToAnOlderCopyCatchesUpAndVotesAgain(t *t
 			t.Parallel()
 			c := newCluster(t, quickRules(), 1, 1)
 			other, victim := c.nodes[0], c.nodes[1]
-			dir := victim.home.DataDir(part)
-			backUp := func() (backup string) {
-				backup = t.TempDir()
+			backUp := func() (backup home.Home) {
+				backup = home.Home(t.TempDir())
 				c.kill(part, victim)
-				c.must(os.CopyFS(backup, os.DirFS(dir)))
+				c.must(harness.CopyChain(victim.home, backup, part))
 				c.start(part, victim)
 				return backup
 			}
@@ -91,14 +90,14 @@ func TestAValidatorWhoseOneDiskIsPutBackToAnOlderCopyCatchesUpAndVotesAgain(t *t
 			settle()
 			afterIt := backUp()
 
-			for _, backup := range []string{afterIt, beforeTheHandoff} {
+			for _, backup := range []home.Home{afterIt, beforeTheHandoff} {
 				settle()
 				final, err := victim.Block(t.Context(), "finalized")
 				c.must(err)
 				for _, part := range home.Parts() {
 					c.kill(part, victim)
 				}
-				c.must(errors.Join(os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(backup))))
+				c.must(harness.CopyChain(backup, victim.home, part))
 				for _, part := range home.Parts() {
 					c.start(part, victim)
 				}

@@ -151,9 +151,7 @@ func (c *cluster) copyHomeAndAddress(original *node) *node {
 
 func (c *cluster) copyHomeWithoutChain(original *node) *node {
 	twin := c.copyHome(original)
-	for _, part := range home.Parts() {
-		c.must(os.RemoveAll(twin.home.DataDir(part)))
-	}
+	c.must(twin.home.RemoveChain(home.Parts()...))
 	return twin
 }
 

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
-	"path/filepath"
 	"reflect"
 	"slices"
 	"testing"
@@ -81,17 +80,12 @@ func (l *leftovers) requireReceipts() {
 
 // keepStores copies a stopped node's chain data. It returns a call that puts them back, as if the node had slept since.
 func (r *rollout) keepStores(node int) (wake func()) {
-	kept := r.TempDir()
-	for _, part := range home.Parts() {
-		r.must(os.CopyFS(filepath.Join(kept, string(part)), os.DirFS(r.Home(node).DataDir(part))))
-	}
+	kept := home.Home(r.TempDir())
+	r.must(harness.CopyChain(r.Home(node), kept, home.Parts()...))
 	return func() {
 		restart := r.Kill(node, scenario.Both)
 		r.must(os.RemoveAll(r.Home(node).MempoolDir()))
-		for _, part := range home.Parts() {
-			r.must(os.RemoveAll(r.Home(node).DataDir(part)))
-			r.must(os.Rename(filepath.Join(kept, string(part)), r.Home(node).DataDir(part)))
-		}
+		r.must(harness.CopyChain(kept, r.Home(node), home.Parts()...))
 		restart()
 		r.awaitSuccess(r.current, "status --home %s", r.Home(node))
 		r.awaitFinalBlockOf([]int{node})
@@ -150,7 +144,7 @@ func (s shell) exportedRecord(name string) map[string]any {
 // restore replaces a node's ledger with a backup. The checker then requires of that node the whole chain.
 func (r *rollout) restore(backup string, node int) {
 	restart := r.Kill(node, scenario.Engine)
-	r.must(os.RemoveAll(r.Home(node).DataDir(home.EnginePart)))
+	r.must(r.Home(node).RemoveChain(home.EnginePart))
 	r.run(r.current, "node restore %s --home %s", backup, r.Home(node))
 	restart()
 	r.awaitSuccess(r.current, "status --home %s", r.Home(node))

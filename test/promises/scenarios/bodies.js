@@ -19,7 +19,7 @@ export default async function (ctx) {
     await sleep(random.between(10_000, 16_000));
     ctx.story(`every node's ${part}: ${how}${isPutBack ? ", and every engine's store is put back" : ""}`);
     await Promise.all(n.map((node) => net.kill(node, part, how)));
-    if (isPutBack) await Promise.all(n.map((node) => net.replaceDisk(node, "engine", "lately")));
+    if (isPutBack) await Promise.all(n.map((node) => net.replaceDisk(node, "engine", "lately", { keepsSpares: true })));
     n.forEach((node) => net.start(node));
     await Promise.all([clients.watch(n, 4000, 200), clients.recover("P126")]);
   };

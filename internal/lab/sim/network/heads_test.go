@@ -350,10 +350,15 @@ func playSleeper(t *testing.T, lost []string, adopted bool) (before uint64, serv
 	return before, served
 }
 
-func wholeHome() []string { return []string{"engine", "consensus", "finalized", "signing"} }
+func chainData() []string {
+	const here = home.Home(".")
+	return append(here.ChainDirs(home.EnginePart), here.ChainDirs(home.ConsensusPart)...)
+}
+
+func wholeHome() []string { return append(chainData(), "finalized", "signing") }
 
 func TestFinalizedAnswersDoNotGoBackBesideStakeThatSlept(t *testing.T) {
-	for name, lost := range map[string][]string{"control": nil, "chain data lost": {"engine", "consensus"}, "home lost": wholeHome()} {
+	for name, lost := range map[string][]string{"control": nil, "chain data lost": chainData(), "home lost": wholeHome()} {
 		t.Run(name, func(t *testing.T) {
 			before, served := playSleeper(t, lost, false)
 			if after := served[forgetful]; after != 0 {

@@ -4,7 +4,6 @@ package network
 
 import (
 	"context"
-	"os"
 	"testing"
 	"time"
 
@@ -23,9 +22,7 @@ func playLastCopy(t *testing.T, lost ...home.Part) (resumed bool) {
 		time.Sleep(10 * time.Second)
 		before := finalized(forgetful)
 		bringHolder, restart := l.Kill(holder, "both"), l.Kill(forgetful, "both")
-		for _, part := range lost {
-			must(t, os.RemoveAll(l.Home(forgetful).DataDir(part)))
-		}
+		must(t, l.Home(forgetful).RemoveChain(lost...))
 		resumes := func() bool {
 			for range 96 {
 				time.Sleep(time.Second)

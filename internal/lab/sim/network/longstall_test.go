@@ -4,14 +4,13 @@ package network
 
 import (
 	"context"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/lab/rehearse"
 	"github.com/larchmont-pay/larchmont/internal/lab/scenario"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
@@ -61,9 +60,7 @@ load = [{ rate = 0.01 }]
 		if head := view().HeadSlot; head != stalledIn {
 			t.Errorf("the head moved from slot %d to %d", stalledIn, head)
 		}
-		for _, name := range []string{"engine", "consensus"} {
-			must(t, os.RemoveAll(filepath.Join(string(l.Home(needed)), name)))
-		}
+		must(t, l.Home(needed).RemoveChain(home.Parts()...))
 		before := lastFinal(t, l, 0).Height
 		startEngine()
 		startConsensus()

@@ -45,7 +45,7 @@ load = [{ rate = 0.02, lifetime = "30m", until = "terminal+5m" }]
 		defer live.Kill(0, scenario.Both)()
 		start := live.Kill(1, scenario.Engine)
 		time.Sleep(time.Minute)
-		if err := os.RemoveAll(live.Home(1).DataDir(home.EnginePart)); err != nil {
+		if err := live.Home(1).RemoveChain(home.EnginePart); err != nil {
 			t.Error(err)
 		}
 		for node := 2; node < 4; node++ {
