@@ -16,8 +16,12 @@ import (
 
 // This file finds transfers by the nodes' indexes. That is quick, and what is found is proved, but not that nothing was left out.
 
-// slowerListMultiple is how many times as long as the quickest node the others may take to list.
-const slowerListMultiple = 3
+const (
+	// slowerListMultiple is how many times as long as the quickest node the others may take to list.
+	slowerListMultiple = 3
+	// archiveGrace is the least that they get if that node has pruned, since another may go further back.
+	archiveGrace = 30 * time.Second
+)
 
 // OpeningOf returns the receipt of the transfer that opened a hold of an account's, or nil if no node lists it.
 func (c *Client) OpeningOf(ctx context.Context, account ledger.Address, hold wire.Hash) (*rest.Receipt, error) {
@@ -50,14 +54,16 @@ func (c *Client) proveListed(ctx context.Context, queries []Query, most int, wan
 	var asking sync.WaitGroup
 	for i := range c.nodes {
 		asking.Go(func() {
-			err := c.usable(listing, i)
+			err, isPruned := c.usable(listing, i), false
 			if err == nil {
-				lists[i], err = c.proveListedAt(listing, proving, c.nodes[i], queries, most, wanted)
+				lists[i], isPruned, err = c.proveListedAt(listing, proving, c.nodes[i], queries, most, wanted)
 			}
 			if err != nil {
 				errs[i] = c.blame(i, err)
 			} else if len(lists[i]) > 0 {
 				time.AfterFunc(paymentsGrace, stopProving)
+			} else if isPruned {
+				time.AfterFunc(max(archiveGrace, slowerListMultiple*time.Since(began)), stopListing)
 			} else {
 				time.AfterFunc(max(grace, slowerListMultiple*time.Since(began)), stopListing)
 			}
@@ -76,26 +82,27 @@ func (c *Client) proveListed(ctx context.Context, queries []Query, most int, wan
 
 func (c *Client) proveListedAt(
 	listing, proving context.Context, node Node, queries []Query, most int, wanted func(*rest.FeedEntry) bool,
-) (found []rest.Receipt, err error) {
+) (found []rest.Receipt, isPruned bool, err error) {
 	for _, q := range queries {
 		q.Limit, q.Newest = searchLimitMax, true
 		for page := (rest.Feed{NextCursor: CursorNow, HasMore: true}); page.HasMore; {
 			q.Cursor = page.NextCursor
 			if page, q.Limit, err = node.page(listing, q); err != nil {
-				return found, err
+				return found, isPruned, err
 			}
+			isPruned = isPruned || page.HistoryMissing != nil && page.HistoryMissing.BelowHeight > 1
 			for _, entry := range page.Transfers {
 				if entry.Outcome != ledger.Applied || !q.matches(&entry) || !wanted(&entry) {
 					continue
 				}
 				paid, err := c.proveEntry(proving, node, &entry)
 				if err != nil {
-					return found, err
+					return found, isPruned, err
 				} else if found = append(found, paid.Receipt); len(found) == most {
-					return found, nil
+					return found, isPruned, nil
 				}
 			}
 		}
 	}
-	return found, nil
+	return found, isPruned, nil
 }

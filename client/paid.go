@@ -14,8 +14,12 @@ import (
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
-// paymentsGrace is how long the other nodes have to list a request's payments, once one has.
-const paymentsGrace = 250 * time.Millisecond
+const (
+	// paymentsGrace is how long the other nodes have to list a request's payments, once one has.
+	paymentsGrace = 250 * time.Millisecond
+	// fastClockWaitMax is the largest lead of this machine's clock that a payer waits out.
+	fastClockWaitMax = 30 * time.Second
+)
 
 var errShortHistory = errors.New("it has no history")
 
@@ -46,6 +50,8 @@ func (c *Client) PaymentsOf(ctx context.Context, request string) ([]Payment, err
 	}
 	if c.nothingIsFinal(ctx) {
 		return nil, ErrNoFinality
+	} else if ahead := c.fastBy(ctx); ahead <= fastClockWaitMax { // The nodes' word delays the read, and makes no block fresh.
+		sleep(ctx, ahead)
 	}
 	var paid *Payment
 	end, err := c.freshEnd(ctx, asked)

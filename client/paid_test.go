@@ -103,14 +103,14 @@ func TestARequestThatATillMadeWithAFastClockAndNoNodeIsSeenToBePaid(t *testing.T
 
 func TestARequestThatIsMadeAgainWithALifetimeFindsItsPayment(t *testing.T) {
 	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
-		paid := paidAt(time.Now().Add(-time.Hour), 500)
+		paid := paidAt(time.Now().Add(-2*time.Hour), 500)
 		node := fake{answer: func(r *http.Request) any {
 			if strings.HasSuffix(r.URL.Path, "/receipt") {
 				return rest.Receipt{ID: *paid.ID, Block: paid.Block}
 			}
 			return listed(paid).answer(r)
 		}}
-		for name, asked := range map[string]fake{"with a node": node, "with none": refusing(rest.CodeSyncing)} {
+		for name, asked := range map[string]fake{"with a node": node, "with none": refusing(rest.CodeSyncing), "before the handoff": refusing(rest.CodeNoFinalityYet)} {
 			request, err := v.connect(t, trusting, asked).NewRequest(ctx, Order{Payee: shop, Amount: 500, Reference: invoice, Lifetime: time.Minute})
 			if all, whyNot := v.connect(t, trusting, node).PaymentsOf(ctx, request); len(all) != 1 {
 				t.Errorf("made %s, %s has %d payments: %v", name, request, len(all), errors.Join(err, whyNot))

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/receipt"
@@ -40,6 +41,24 @@ func TestARelaunchedChainSaysNoOnlyOfItsOwnTime(t *testing.T) {
 				t.Errorf("the wait for a request of %s: %v", since, err)
 			}
 		}
+	})
+}
+
+// Only the till knows that the order is older than the relaunch. If the date went back for every given reference, none could be paid.
+func TestKnownIssueARequestThatIsMadeAgainAfterARelaunchIsCalledUnpaid(t *testing.T) {
+	simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+		v = v.relaunched()
+		v.Network.Genesis.TimeMs -= ledger.LifetimeMaxMs
+		c := v.connect(t, trusting, fake{answer: newTill(v).answer})
+		request, err := c.NewRequest(ctx, Order{Payee: shop, Amount: 7, Reference: ledger.Reference{1}, Lifetime: time.Minute})
+		if err != nil {
+			t.Fatal(err)
+		}
+		var symptom error
+		if found, err := c.PaymentsOf(ctx, request); err == nil && len(found) == 0 {
+			symptom = errors.New("a reference that the old chain may have paid is called unpaid")
+		}
+		knownissue.Shows(t, symptom)
 	})
 }
 

@@ -67,7 +67,7 @@ func (c *Client) NewRequest(ctx context.Context, order Order) (string, error) {
 }
 
 // dateOfSale is for a request that may be made again, for a sale that is paid. It puts the date back to any payment that a
-// node lists. If none answers it gives no date, which hides nothing.
+// node lists. If none can list, as before the handoff, it gives no date, which hides nothing.
 func (c *Client) dateOfSale(ctx context.Context, order Order) time.Time {
 	issued := order.Issued
 	order.Issued = time.Time{}
@@ -75,9 +75,7 @@ func (c *Client) dateOfSale(ctx context.Context, order Order) time.Time {
 	switch {
 	case len(found) > 0:
 		return time.UnixMilli(min(int64(found[0].Receipt.Block.TimeMs), issued.UnixMilli()))
-	case slices.ContainsFunc(errs, func(err error) bool {
-		return err == nil || errors.Is(err, errShortHistory) || hasCode(err, rest.CodeNoFinalityYet)
-	}):
+	case slices.ContainsFunc(errs, func(err error) bool { return err == nil || errors.Is(err, errShortHistory) }):
 		return issued
 	}
 	return time.Time{}

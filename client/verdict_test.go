@@ -113,3 +113,22 @@ func TestKnownIssueATillOfAnEarlierReleaseCannotSeeAnOldSalesRefund(t *testing.T
 		knownissue.Shows(t, symptom)
 	})
 }
+
+func TestAClockThatIsSomeSecondsFastOnlyDelaysTheAnswerThatARequestIsUnpaid(t *testing.T) {
+	for fast, want := range map[time.Duration]error{15 * time.Second: nil, time.Hour: ErrNotFresh} {
+		simulate(t, func(ctx context.Context, t *testing.T, v vectors) {
+			chain := newTill(v)
+			chain.age = fast
+			node := fake{answer: func(r *http.Request) any {
+				if r.URL.Query().Get("cursor") == CursorNow { // A trusted node's list would need no block.
+					return rest.NewProblem(rest.CodeSyncing, "")
+				}
+				return chain.answer(r)
+			}, status: func(s *rest.Status) { s.TimeMs = uint64(time.Now().Add(-fast).UnixMilli()) }}
+			request := Order{Payee: shop, Amount: 7, Reference: ledger.Reference{1}}.Request(chain.chainID)
+			if _, err := v.connect(t, trustingOnTime, node).PaymentsOf(ctx, request); !errors.Is(err, want) || ctx.Err() != nil {
+				t.Errorf("%v fast: %v", fast, err)
+			}
+		})
+	}
+}

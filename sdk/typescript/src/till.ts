@@ -2,18 +2,12 @@
 // Only "expired" needs a list that is proved whole.
 import type { Feed, FeedEntry, Receipt } from "./api.js";
 import type { ProvedClock } from "./clock.js";
-import {
-  HistoryMissingError,
-  LegacyNodeError,
-  NodeError,
-  NoValidatorsError,
-  UnavailableError,
-  type Failure,
-} from "./errors.js";
+import { HistoryMissingError, LegacyNodeError, NoValidatorsError, UnavailableError, type Failure } from "./errors.js";
 import { freshEnd, stopwatch } from "./fresh.js";
 import { ANSWER_TIMEOUT_MS, type Node } from "./node.js";
 import { HEDGE_DELAY_MS } from "./nodes.js";
 import { backOffMs } from "./overload.js";
+import { fastByMs } from "./price.js";
 import type { PaymentRequest } from "./request.js";
 import { ISSUED_EARLY_MS, paidTowards } from "./request-terms.js";
 import { fetchHeader } from "./run.js";
@@ -25,6 +19,8 @@ const [POLL_LIMIT, SEARCH_LIMIT] = [20, 1000];
 const HANDOFF_POLL_MS = 2000;
 /** How long the other nodes have to list a request's payments, once one has. */
 const LIST_GRACE_MS = 250;
+/** The largest lead of this machine's clock that a payer waits out. */
+const FAST_CLOCK_WAIT_MS_MAX = 30_000;
 /**
  * How many searches in a row must lack history before a wait ends. One that fails to find the block of the request's date
  * begins too far back, and so may lack history that it does not need.
@@ -100,13 +96,15 @@ export async function paymentsOf(chain: StrictChain, request: PaymentRequest, si
   const gap = await chain.predecessors.gapSince(request.issuedMs, signal);
   if (gap) throw gap;
   if (!chain.verifier && sale.isListed) return found;
+  const aheadMs = await fastByMs(chain, signal); // The nodes' word delays the read, and makes no block fresh.
+  if (aheadMs > 0 && aheadMs <= FAST_CLOCK_WAIT_MS_MAX) await pause(aheadMs, signal);
   const outcome = await sale.searchBlocks(passedMs);
   return outcome.status === "paid" ? [{ amount: outcome.amount, receipt: outcome.receipt }] : [];
 }
 
 /**
  * Is for a request that may be made again, for a sale that is paid. It puts the date back to any payment that a node lists.
- * If none answers it gives no date, which hides nothing.
+ * If none can list, as before the handoff, it gives no date, which hides nothing.
  */
 export async function dateOfSale(
   chain: StrictChain,
@@ -231,9 +229,7 @@ class Sale {
 
   /** Whether some node has listed all that it has. */
   get isAnswered(): boolean {
-    const hasNoMore = (why: unknown) =>
-      why instanceof ShortHistoryError || (why instanceof NodeError && why.problem.code === "no_finality_yet");
-    return this.#answers.some((answer) => answer.status === "fulfilled" || hasNoMore(answer.reason));
+    return this.#answers.some((answer) => answer.status === "fulfilled" || answer.reason instanceof ShortHistoryError);
   }
 
   /** Goes back through one node's list to the request's date, and fills `found` oldest first. */

@@ -358,6 +358,13 @@ test("a fast clock is named, and one node's word for it stops no payment", async
   await assert.doesNotReject(during(connect([honest, down]).sign(customer, order)));
 });
 
+test("a clock that is some seconds fast only delays the answer that a request is unpaid", async (t) => {
+  const { connect, during } = world(t, { skewMs: 15_000 });
+  const client = connect([honest, honest], {});
+  const request = client.request({ payee: shop, amount: 1n, reference: "ff".repeat(16), issuedMs: Date.now() });
+  assert.deepEqual(await during(client.paymentsOf(request)), []);
+});
+
 test("a fast clock dates a request no later than its search can make up for", async (t) => {
   const { at, connect, during } = world(t, { skewMs: 10 * MINUTE });
   const issuedMs = async (...fronts: Front[]) => {

@@ -156,16 +156,17 @@ test("a request that is made again with a lifetime finds its payment", async () 
     outcome: "applied",
     block: { height: 1, time_ms: 100_000 },
   };
-  const clientOf = (lists: boolean) => {
+  const clientOf = (code?: string) => {
     const fetch = async (url: unknown) => {
       if (String(url).endsWith("/v1/status")) return Response.json({ chain_id, rules: "upgraded" });
-      if (!lists || String(url).includes("/v1/ledger")) return Response.json({ code: "syncing" }, { status: 503 });
+      if (code || String(url).includes("/v1/ledger"))
+        return Response.json({ code: code ?? "syncing" }, { status: 503 });
       return Response.json(String(url).endsWith("/receipt") ? entry : { transfers: [entry], next_cursor: "9-0" });
     };
     return new Client({ nodes: ["http://n"], network, trustNodes: true, fetch });
   };
-  for (const lists of [true, false]) {
-    const request = await clientOf(lists).newRequest({ payee, amount, reference, lifetimeMs: 60_000 });
-    assert.equal((await clientOf(true).paymentsOf(request)).length, 1);
+  for (const code of [undefined, "syncing", "no_finality_yet"]) {
+    const request = await clientOf(code).newRequest({ payee, amount, reference, lifetimeMs: 60_000 });
+    assert.equal((await clientOf().paymentsOf(request)).length, 1);
   }
 });
