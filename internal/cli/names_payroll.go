@@ -37,7 +37,7 @@ func (p payrollNames) RequireUnpaid(ctx context.Context, names []ledger.Name, is
 	reads.SetLimit(markReadsMax)
 	for i := 0; i < len(names) && ctx.Err() == nil; i++ {
 		reads.Go(func() error {
-			use, err := p.readMarks(ctx, names[i], names[i].Payer, wire.Hash{}, 0)
+			use, err := p.readMarks(ctx, names[i], names[i].Payer, excused, 0)
 			if use.paid != nil {
 				return errPaidAlready(use.paid.id, &use.paid.Transfer)
 			}

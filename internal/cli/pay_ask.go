@@ -51,6 +51,7 @@ func (p *payment) ask(ctx context.Context, t *ledger.Transfer, height uint64) (f
 	ctx, cancel := context.WithTimeout(ctx, p.timeout)
 	defer cancel()
 	id, names := t.ID(p.nodes.ChainID()), t.Names()
+	p.request = cmp.Or(p.request, p.payments.requestOf(id)) // A file that is sent alone names none.
 	listed, err := p.untilListed(ctx, names)
 	if errors.Is(err, client.ErrNoFinality) {
 		return found, nil
@@ -116,7 +117,7 @@ func (p *payment) list(ctx context.Context, names []ledger.Name) (listed []rest.
 func (p *payment) readAllMarks(ctx context.Context, t *ledger.Transfer, height uint64) (findings, error) {
 	all := findings{attempts: map[ledger.Name]uint32{}}
 	for _, name := range t.Names() {
-		found, err := p.readMarks(ctx, name, t.MarkerOf(name), t.ID(p.nodes.ChainID()), height)
+		found, err := p.readMarks(ctx, name, t.MarkerOf(name), map[wire.Hash]bool{t.ID(p.nodes.ChainID()): true}, height)
 		if _, coded := errors.AsType[exitError](err); found.paid != nil || coded || err != nil && height > 0 {
 			return found, unsettled(err)
 		}
@@ -127,7 +128,7 @@ func (p *payment) readAllMarks(ctx context.Context, t *ledger.Transfer, height u
 
 // readMarks goes through a name's marks, up to the first that is unused. It passes only those that are proved to have paid
 // nothing, so all who come at once stop at the same one. An error has no exit code if a mark's row could not be read.
-func (p *payment) readMarks(ctx context.Context, name ledger.Name, by ledger.Address, own wire.Hash, height uint64) (findings, error) {
+func (p *payment) readMarks(ctx context.Context, name ledger.Name, by ledger.Address, own map[wire.Hash]bool, height uint64) (findings, error) {
 	for found := (findings{attempts: map[ledger.Name]uint32{}}); ; found.attempts[name]++ {
 		mark := name.Mark(by, found.attempts[name])
 		maker, err := p.nodes.MarkMaker(ctx, name, mark, height)
@@ -142,7 +143,7 @@ func (p *payment) readMarks(ctx context.Context, name ledger.Name, by ledger.Add
 		case slices.Contains(maker.Transfer.Names(), name):
 			return findings{paid: paymentIn(maker)}, nil
 		}
-		if id, expiresAtMs, isClaim := claimedBy(&maker.Transfer, name.Payer); isClaim && id == own {
+		if id, expiresAtMs, isClaim := claimedBy(&maker.Transfer, name.Payer); isClaim && own[id] {
 			found.isClaimed = true
 			return found, nil
 		} else if isClaim {
@@ -206,7 +207,7 @@ func (p *payment) askBeforeSending(cmd *cobra.Command, t *ledger.Transfer, enoug
 	}
 	if err == nil && paid != nil && paid.id != id {
 		return paid, nil
-	} else if err == nil || p.watch(ctx, t).Final { // To send one that has ended can pay nothing.
+	} else if err == nil || id != p.signedNow && p.watch(ctx, t).Final { // To send one that has ended can pay nothing.
 		return nil, nil
 	}
 	return nil, notKnown(cmd, err, *t)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"path/filepath"
 	"slices"
 	"time"
@@ -73,13 +74,17 @@ func (p *payment) claim(cmd *cobra.Command, t *ledger.Transfer, enough inclusion
 		return nil, nil
 	} else if err != nil {
 		return nil, err
-	} else if p.cannotAffordClaim(ctx, t) {
-		return nil, nil
 	}
 	for !p.found.isClaimed && p.found.paid == nil {
 		attempt := p.found.attempts[name]
 		mark := name.Mark(name.Payer, attempt)
-		status, err := p.sendClaim(ctx, key, t, mark, enough)
+		claim, err := p.signClaim(ctx, key, t, mark)
+		if err != nil {
+			return nil, fmt.Errorf("the payment's claim could not be signed: %w", err)
+		} else if isLeftOut, err := p.cannotAffordClaim(ctx, t, claim.Fee+2*ledger.RowDeposit); isLeftOut || err != nil {
+			return nil, err
+		}
+		status, err := awaitOutcome(ctx, p.nodes, claim, p.timeout, enough)
 		if client.AnyNodeSays(err, rest.CodeNoBundlesYet) && p.provesNoBundles(ctx) {
 			return nil, nil
 		} else if err != nil || status.Reason == rest.ReasonExpired { // The transfer has then expired too, and is sent only for its verdict.
@@ -97,17 +102,24 @@ func (p *payment) claim(cmd *cobra.Command, t *ledger.Transfer, enough inclusion
 }
 
 // cannotAffordClaim reports whether a claim would leave too little for the payment, which a second could then hardly follow.
+// It fails if there is too little even so, since a top-up could then pay for two transfers that had no claim.
 // One node's word is enough for "no", but a liar must not turn claims off.
-func (p *payment) cannotAffordClaim(ctx context.Context, t *ledger.Transfer) bool {
+func (p *payment) cannotAffordClaim(ctx context.Context, t *ledger.Transfer, cost ledger.Amount) (_ bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, p.timeout)
 	defer cancel()
+	var payer rest.Account
+	covers := func(more ledger.Amount) bool {
+		return payer.Balance >= t.Amount && payer.Balance-t.Amount >= t.Fee && payer.Balance-t.Amount-t.Fee >= more
+	}
 	for _, view := range []rest.View{rest.ViewHead, rest.ViewFinalized} {
-		account, err := p.nodes.Account(ctx, t.Payer, view)
-		if err != nil || account.Balance >= t.Amount && (account.Balance-t.Amount)/(1+claimWeight) >= t.Fee+ledger.RowDeposit {
-			return false
+		if payer, err = p.nodes.Account(ctx, t.Payer, view); err != nil || covers(cost) {
+			return false, nil
 		}
 	}
-	return true
+	if !covers(0) {
+		return false, fmt.Errorf("%s: this run sent nothing, since %s holds %s, and needs %s and a fee of %s", rest.CodeUnfunded, t.Payer, payer.Balance, t.Amount, t.Fee)
+	}
+	return true, nil
 }
 
 // provesNoBundles reports whether a fresh block's rules are too old for a claim.
@@ -122,16 +134,13 @@ func (p *payment) provesNoBundles(ctx context.Context) bool {
 	return err == nil && !header.Version.HasBundles()
 }
 
-// sendClaim fails unless the claim is applied or rejected. It expires just after its transfer.
-func (p *payment) sendClaim(ctx context.Context, key client.Key, t *ledger.Transfer, mark ledger.Step, enough inclusion) (rest.TransferStatus, error) {
-	claim, err := p.nodes.Sign(ctx, key, client.Order{
+// signClaim makes one that expires just after its transfer. That has a weight of 1, so its fee's limit is for each unit of the claim's.
+func (p *payment) signClaim(ctx context.Context, key client.Key, t *ledger.Transfer, mark ledger.Step) (ledger.Transfer, error) {
+	return p.nodes.Sign(ctx, key, client.Order{
 		Steps: []ledger.Step{mark}, Reference: mark.Reference, Memo: fmt.Appendf(nil, claimMemo, t.ID(p.nodes.ChainID()), t.ExpiresAtMs),
-		Urgent: p.order.Urgent, FeeMax: p.order.FeeMax, Start: time.UnixMilli(int64(t.ExpiresAtMs) - ledger.LifetimeMaxMs),
+		Urgent: p.order.Urgent, FeeMax: min(p.order.FeeMax, math.MaxUint64/claimWeight) * claimWeight,
+		Start: time.UnixMilli(int64(t.ExpiresAtMs) - ledger.LifetimeMaxMs),
 	})
-	if err != nil {
-		return rest.TransferStatus{}, fmt.Errorf("the payment's claim could not be signed: %w", err)
-	}
-	return awaitOutcome(ctx, p.nodes, claim, p.timeout, enough)
 }
 
 // ownClaim is the folder's note of a claim that applied. It serves once the nodes have pruned that, or the network is launched again.

@@ -142,6 +142,8 @@ func (p *payment) signAll(cmd *cobra.Command, in intent, sign orderSigner) (tran
 		return transfer, err
 	} else if err := requireRoomForMarks(&transfer); err != nil {
 		return transfer, err
+	} else if err := p.payments.noteRequest(transfer.ID(in.chainID), p.request); err != nil {
+		return transfer, err
 	} else if p.signedNow = transfer.ID(in.chainID); key.Address() == payer.Address() || len(transfer.Signers()) == 1 {
 		return transfer, nil
 	}

@@ -28,6 +28,7 @@ import (
 //	SERIES/000000001.json   the transfers that were signed for one name on one chain, in order; never replaced
 //	shown/ID.paid           the finalized block that applied it
 //	shown/ID.rejected       an empty file, as are the other kinds of [shown]
+//	shown/ID.request        the request for which it was signed
 //	shown/MARK.claim        the transfer for which that mark was made
 //	payrolls/CHAIN/NAME/    the record of each payroll
 //	names.lock              held while a transfer is added to either
@@ -47,6 +48,7 @@ const (
 	shownPaid     shown = "paid"
 	shownRejected shown = "rejected"
 	shownIncluded shown = "included" // It is no verdict.
+	shownRequest  shown = "request"  // Nor is this.
 )
 
 // shownLeftOut names the export, since another network may begin from a later one.
@@ -291,4 +293,18 @@ func readTransfer(path string) (ledger.Transfer, error) {
 		return transfer, damaged(path, problem)
 	}
 	return transfer, nil
+}
+
+func (dir payments) noteRequest(id wire.Hash, request string) error {
+	if request == "" {
+		return nil
+	}
+	return dir.mark(id, shownRequest, []byte(request))
+}
+
+// requestOf returns the request for which this folder signed a transfer, if any.
+func (dir payments) requestOf(id wire.Hash) string {
+	dir, _ = dir.orDefault() // With no folder there is no note to read.
+	request, _ := os.ReadFile(dir.markFile(id, shownRequest))
+	return string(request)
 }

@@ -77,6 +77,7 @@ func TestAnAccountPaysAPayeeAndReferenceOnce(t *testing.T) {
 		"though it is all that the account has": (*world).sweep,
 		"if another has paid a saved request":   (*world).overtakenRequest,
 		"if a till makes its request again":     (*world).remadeRequests,
+		"if pay sends a payroll's open row":     (*world).rowSentByPay,
 		"though a till has made the first mark": (*world).emptyMark,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -256,6 +257,17 @@ func (w *world) abandonedClaim(t *testing.T) {
 		t.Errorf("%s is left, so there were not two claims", left)
 	}
 	payer.does(t, 1, pay...)
+	w.requireBalance(t, payee, 90)
+}
+
+func (w *world) rowSentByPay(t *testing.T) {
+	firm, payee, file := w.person(t, "employer"), ledger.Address{0x6d}, w.path("open.csv")
+	must(0, os.WriteFile(file, fmt.Appendf(nil, "address,amount (minor),reference\n%s,90,%s\n", payee, strings.Repeat("1", 32)), 0o600))(t)
+	deaf := w.front(t, func(r *http.Request, _ []byte) (string, bool) { return "{}", r.Method == http.MethodPost })
+	firm.does(t, 3, "payroll", file, "--name=open", "--timeout=10s", deaf)
+	firm.does(t, 0, "pay", "--to", payee.String(), "--amount=90", named("1"))
+	must(w.nodes.Account(patient(t), firm.address, "finalized"))(t) // Proofs trail.
+	firm.does(t, 0, "payroll", file, "--name=open")
 	w.requireBalance(t, payee, 90)
 }
 
