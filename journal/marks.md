@@ -59,8 +59,8 @@ The command's time, alternately with b180da5f, on a devnet of two nodes on a bus
 | A payroll of 5,000 references | 2 | 4.1, 4.5 s | 4.8, 5.3 s |
 
 The request's time is that of proving it unpaid. The wallet does that twice, as its page opens and before it signs, and so misses its target of 1.5 s.
-On a busy chain an old request to an account that is not counted needs `--unpaid`, and a clock that is over 10 s fast finds no block fresh.
-A frozen node adds 1.5 s to each look at the lists. In a stall a claim is not final, so its payment is not sent.
+On a busy chain an old request to an account that is not counted needs `--unpaid`, and a fast clock adds its lead, up to 30 s, beyond which no block is fresh.
+A frozen node adds 1.5 s to each look at the lists, or 5 s if the others have pruned. In a stall a claim is not final, so its payment is not sent.
 
 ## What is left
 

@@ -665,6 +665,14 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A request that was made again did not find its payment](clients-6-a-request-made-again.md)
 - [A saved transfer paid a request that a friend had paid since](clients-10-a-saved-transfer-was-sent-unasked.md)
 - [If every node hid a request's payment, it was paid again](paid-all-nodes-could-hide-a-payment.md)
+- [A request that was made again before the handoff hid its mined payment](pay-1-a-mined-payment-was-older-than-its-request.md)
+- [A file that was sent alone paid a request that a friend had paid](pay-2-a-file-alone-paid-a-paid-request.md)
+- [A fee limit that suited a payment refused its claim](pay-3-a-fee-limit-refused-every-claim.md)
+- [A pruned node's empty list cut an archive's short](pay-4-a-pruned-node-cut-an-archive-short.md)
+- [A clock that was 15 s fast could pay no request](pay-5-a-fast-clock-paid-no-request.md)
+- [A claim was left out where the account could afford it](pay-6-an-affordable-claim-was-left-out.md)
+- [After a relaunch no mark is read until the handoff](pay-7-marks-were-unread-after-a-relaunch.md)
+- [A payroll refused its own row](pay-8-a-payroll-refused-its-own-row.md)
 - [A stranger's invoice retired the payer's validator, and `--subscribe` agreed to splits](guards-7-an-invoice-retired-a-validator.md)
 - [One try that no node took blocked a cancellation, or a hold's return, for ever](clients-24-an-unsettled-try-blocked-a-cancellation.md)
 - [With no network file, a wage of 120.00 was paid as 1.20](users-12-a-wage-in-an-unknown-unit.md)
