@@ -33,7 +33,7 @@ Release b180da5f did not use that. Its running nodes refused a file that left ou
 - **Two drawings.** The second genesis keeps everyone, and only a third is given it. A day later the rest are unheard there, and a third genesis leaves them out.
 
 **The rule.** A node that leaves a genesis while two thirds of its stake are voting takes no plan, by hand or by itself, until those who stay can be no quorum. That lasts through later drawings.
-Until a minute after its start it is enough that the roll call hears them, [since the signers choose that start](bugs/genesis-no-consent-before-the-first-vote.md).
+Until 16 slots after its start it is enough that the roll call hears them, [since the signers choose that start](bugs/genesis-no-consent-before-the-first-vote.md).
 
 Consent needs no new message. A validator's node takes a new genesis only if it knows of no handoff, and never goes back. So whatever a key signs on a later chain says that it will not vote on the old one, and the roll call already collects that.
 Often nothing need be heard at all. If every quorum of the new genesis has over a third of the old stake in it, the handoff itself is the consent. That is so whenever three times the kept stake exceeds the two totals together, as in any redrawing that keeps most validators and does not double the stake.

@@ -29,8 +29,8 @@ type Move struct {
 	HearsQuorum bool
 }
 
-// firstVotesMs is how long after a genesis's start its quorum may take to be heard voting.
-const firstVotesMs = 60_000
+// firstVotesSlots is how long after a genesis's start its quorum may take to be heard voting.
+const firstVotesSlots = 16
 
 // leavesQuorum goes by the roll until there can be votes, since the signers choose when those begin.
 func (m Move) leavesQuorum() bool {
@@ -41,7 +41,7 @@ func (m Move) leavesQuorum() bool {
 			heard += v.Stake
 		}
 	}
-	return m.HearsQuorum || m.Roll.TakenAtMs < m.From.Beacon.TimeMs+firstVotesMs && heard >= quorumOf(total)
+	return m.HearsQuorum || m.Roll.TakenAtMs <= m.From.Beacon.TimeMs+firstVotesSlots*m.From.Beacon.SlotMs && heard >= quorumOf(total)
 }
 
 // departure returns none unless the move leaves a quorum behind. The node's own validators consent by making it.

@@ -746,3 +746,4 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A deleted folder of spare copies was not made again](spare-a-deleted-folder-was-never-made-again.md)
 - [An archive that lost its store ignored its own spare copies](spare-an-archive-ignored-its-own-copies.md)
 - [Interleaved holes in two nodes' spare copies stop both](spare-interleaved-holes.md)
+- [Two short spells of wrong answers about now](reads-two-short-wrong-answers.md)

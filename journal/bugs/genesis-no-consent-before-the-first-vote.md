@@ -6,6 +6,7 @@
 
 **Cause.** A node demanded consent only if the quorum that it left was voting, and the signers choose when voting begins.
 
-**Fix.** Until a minute after the start, it is enough that the roll call has heard two thirds of the stake.
+**Fix.** Until 16 slots after the start, it is enough that the roll call has heard two thirds of the stake. We first allowed a minute, and that
+failed `TestNewValidatorsReplaceThoseWhoLeftAndRefundThemThoughTheyReturnMidway`, whose genesis is deserted and replaced sooner.
 
 **Test.** `TestAQuorumThatIsWaitingForItsFirstVoteMustConsentToo`.

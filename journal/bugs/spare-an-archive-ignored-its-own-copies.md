@@ -6,6 +6,6 @@
 
 **Cause.** The rebuilding of history asked only other hosts.
 
-**Fix.** Each round first takes what the spare copies have. They need not hold the genesis block, which has no transfers.
+**Fix.** Each round first takes what the spare copies have. They lack the genesis block, so if no peer has that either, the archive goes on warning that one block is missing.
 
 **Test.** `TestAnArchiveThatHasLostItsStoreRebuildsFromItsOwnSpareCopies`.
