@@ -87,6 +87,22 @@ func TestAClaimIsLeftOutOnlyIfItWouldTakeWhatThePaymentNeeds(t *testing.T) {
 	}
 }
 
+func TestARunThatAnotherOvertakesWithTheSameSplitGoesOnWithThatTransfer(t *testing.T) {
+	node, lines := enterStaked(t, 1000)
+	line := lines.Replace("INVOICE --split ") + ledger.Address{2}.String() + "=3"
+	var isOvertaken atomic.Bool
+	slow := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Query().Has("reference") && !isOvertaken.Swap(true) {
+			run(t, line)
+		}
+		node.ServeHTTP(w, r)
+	}))
+	defer slow.Close()
+	if said, exit := run(t, line+" --node "+slow.URL); exit != 0 || node.expect(applies) != 1 || !isOvertaken.Load() {
+		t.Errorf("exit code %d with %d paid: %s", exit, node.expect(applies), said)
+	}
+}
+
 // sendOvertaken signs a request's payment, lets a friend pay the request, and then sends the file alone. It reports whether that paid.
 func sendOvertaken(t *testing.T, flags string) bool {
 	node, _ := enterStaked(t, 1000)

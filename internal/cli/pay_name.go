@@ -135,6 +135,10 @@ func (p *payment) signNext(cmd *cobra.Command, in intent, sign orderSigner, all,
 		err = p.requireUnused(cmd.Context(), names[1:], func(s savedTransfer) bool { return s.id == transfer.ID(in.chainID) })
 	}
 	if err != nil {
+		// What stands in the way may be this very payment, which another run has signed meanwhile.
+		if now, unread := p.payments.signedFor(runningChain(in.chainID), in); unread == nil && len(now[0]) > len(all) {
+			err = errNameTaken
+		}
 		return transfer, err
 	}
 	return transfer, p.payments.keep(names, &transfer, standing)

@@ -672,7 +672,8 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A clock that was 15 s fast could pay no request](pay-5-a-fast-clock-paid-no-request.md)
 - [A claim was left out where the account could afford it](pay-6-an-affordable-claim-was-left-out.md)
 - [After a relaunch no mark is read until the handoff](pay-7-marks-were-unread-after-a-relaunch.md)
-- [A payroll refused its own row](pay-8-a-payroll-refused-its-own-row.md)
+- [A payroll refused its own row](pay-9-a-payroll-refused-its-own-row.md)
+- [Of two equal runs with a split, one called the other's transfer another payment](pay-10-a-run-refused-its-twins-split.md)
 - [A stranger's invoice retired the payer's validator, and `--subscribe` agreed to splits](guards-7-an-invoice-retired-a-validator.md)
 - [One try that no node took blocked a cancellation, or a hold's return, for ever](clients-24-an-unsettled-try-blocked-a-cancellation.md)
 - [With no network file, a wage of 120.00 was paid as 1.20](users-12-a-wage-in-an-unknown-unit.md)

@@ -2,7 +2,7 @@
 
 **Found by.** A model that tested paying once.
 
-**How it showed.** A till made an order's request again, with a lifetime, over an hour after a mined block had paid it. After the handoff the order was called unpaid.
+**How it showed.** By reading, and then in a unit test: a request that was made again with a lifetime, over an hour after a mined block had paid it, was called unpaid. Within the hour it does not show, so a devnet did not show it.
 
 **Cause.** `dateOfSale` took `no_finality_yet` for an empty list, and gave the request a new date.
 
