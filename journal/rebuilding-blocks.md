@@ -15,9 +15,20 @@ Real runs had two shared AMD EPYC cores for the nodes and one for the lab, on a 
 | No lagging | 32.1 | | | | |
 | All is asked for at once, under one budget | 34.5 | | 4.4; 7.0 | | 8.2 |
 | The room, and spare uplink | 26.3, 25.8 | 42 | 3.8; 6.2 | Not traced; **15.1**. 7.9; **16.8** | 3.1, 3.6 |
-| The room grows slowly after a stall | | 34 | 4.7; 7.1 | 5.2; 7.8 | |
+| The room grows slowly after a stall | | 34, 39, 39 | 4.7; 7.1 | 5.2; 7.8. Two more were not traced, and had p99s under 14 | 3.3, 2.8 |
 
 The first two columns are `return-under-load`, and the next two `outage-in-a-flood`, both in scenarios/virtual. In the last, a host with 60% of the stake takes 80,000 payments with memos while it is cut off from six others.
+Real returns are timed to within 5 s. Other fixes came in between the last two rows, and one of those has a node that is cut off take fewer payments.
+
+Some more runs of that cut took fewer than the 80,000, most of them on two cores in all:
+
+| | Payments, thousands | The longest gap, s |
+|---|---|---|
+| `b180da5f` | 69 | 30.6 |
+| All changes but spare uplink | 74 | 7.4 |
+| All changes | 77, 48, 48, 48, 42 | 3.1, 2.6, 3.7, 4.1, 2.8 |
+| Only the holder is upgraded | 48 | 3.1 |
+| Only the six others are | 80 | **8.3** |
 
 ## Lagging: half of it pays
 
@@ -39,8 +50,9 @@ So that part stays, and goes only by the engine.
 | | p99, s | The slowest returner, s | MB a node |
 |---|---|---|---|
 | `b180da5f` | 5.35, 6.61 | 14.5, 14.4 | 358, 358 |
-| With all that is described here, and with tracing | 5.35 | 15.2 | 371 |
-| With the rest of that day's fixes too, in turn with the first row | 6.31, 6.30 | 15.0, 15.0 | 377, 381 |
+| The same with tracing | 5.83 | 14.0 | 369 |
+| With tracing, and all that is described here | 5.35 | 15.2 | 371 |
+| With no tracing, and with other packages' fixes too, in turn with the first row | 6.31, 6.30 | 15.0, 15.0 | 377, 381 |
 
 ## Asking for all of it
 
