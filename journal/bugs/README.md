@@ -748,3 +748,5 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [An archive that lost its store ignored its own spare copies](spare-an-archive-ignored-its-own-copies.md)
 - [Interleaved holes in two nodes' spare copies stop both](spare-interleaved-holes.md)
 - [Two short spells of wrong answers about now](reads-two-short-wrong-answers.md)
+- [A signer left a lagging engine for a node that was cut off](signer-moved-to-a-node-that-was-cut-off.md)
+- [In a stall under load, one address's `/v1/status` gets `busy`](pending-status-is-busy-in-a-stall.md)

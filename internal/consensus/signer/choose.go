@@ -107,10 +107,15 @@ func (c *chooser) choose(now time.Time) (why string) {
 // finality, and in the stall that follows both would seem level. Hearing the network comes next, since a node that hears
 // nobody keeps up with a stalled round by voting for its own block, while one that has just started cannot notarize in it yet.
 func (c *chooser) ahead(n, of *candidate) bool {
-	if n.NoEngine != of.NoEngine {
+	if n.NoEngine != of.NoEngine && !c.isCutOff(n, of) && !c.isCutOff(of, n) {
 		return of.NoEngine
 	}
 	return c.hearsMore(n, of) || !c.hearsMore(of, n) && of.Notarizing.Less(n.Notarizing)
+}
+
+// isCutOff reports whether a node has missed rounds, and hears less than another. Its engine then has nothing to lag behind.
+func (c *chooser) isCutOff(n, beside *candidate) bool {
+	return n.Position.Less(beside.Position) && c.hearsMore(beside, n)
 }
 
 func (c *chooser) hearsMore(n, than *candidate) bool {
@@ -138,7 +143,7 @@ func (c *chooser) whyMove(now time.Time, to *candidate) string {
 	switch {
 	case now.Sub(served.answeredAt) > c.slot:
 		return "the other does not answer"
-	case now.Before(c.keptUntil), to.NoEngine && !served.NoEngine:
+	case now.Before(c.keptUntil), to.NoEngine && !served.NoEngine && !c.isCutOff(served, to):
 	case !to.aheadSince.IsZero() && now.Sub(to.aheadSince) >= c.slot && !starting:
 		if served.NoEngine {
 			return "the other's engine is out of reach, or far behind"

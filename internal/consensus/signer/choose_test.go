@@ -225,3 +225,20 @@ func TestOnlyANodeThatServedWellIsSoonTriedAgainForASlowLink(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeWhoseEngineLagsIsServedRatherThanOneThatIsCutOff(t *testing.T) {
+	for first := range 2 {
+		began := time.Unix(1000, 0)
+		c := &chooser{slot: 2 * time.Second, nodes: make([]candidate, 2), served: first, movedAt: began.Add(-time.Hour)}
+		lagging, cutOff := &c.nodes[0], &c.nodes[1]
+		lagging.Position, lagging.NoEngine, lagging.Voting = beacon.Position{Round: 100}, true, true
+		cutOff.Position, cutOff.Quiet, cutOff.Unheard = beacon.Position{Round: 1}, time.Minute, time.Minute
+		for after := time.Duration(0); after < time.Minute; after += c.slot / 8 {
+			now := began.Add(after)
+			lagging.answeredAt, cutOff.answeredAt = now, now
+			if c.choose(now); c.served != 0 && (first == 0 || after > 2*c.slot) {
+				t.Fatalf("having begun with node %d, after %v it serves the one that is cut off", first, after)
+			}
+		}
+	}
+}
