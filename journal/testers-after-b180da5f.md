@@ -18,7 +18,7 @@ Each large fix had brought bugs of its own, and most were seen first by reading.
 
 | Fix | What its tester found |
 |---|---|
-| [A second holder](a-second-holder.md) | [Its questions overran slow peers](bugs/pending-questions-overran-their-peers.md), and a holder passes [a vast backlog](bugs/pending-a-second-holders-vast-backlog.md) on too slowly |
+| [A second holder](a-second-holder.md) | [Its questions overran slow peers](bugs/pending-questions-overran-their-peers.md), and a holder passes [a vast backlog](bugs/pending-a-second-holders-vast-backlog.md) on too slowly. In a stall under load [`/v1/status` can get `busy`](bugs/pending-status-is-busy-in-a-stall.md) |
 | The stricter checks | One new rule could never fire, and no check removed the spare copies with a lost disk |
 | [Spare copies](spare-copies.md) | [A deleted folder was not made again](bugs/spare-a-deleted-folder-was-never-made-again.md), a store that had mended itself could not be backed up, [an archive ignored its own copies](bugs/spare-an-archive-ignored-its-own-copies.md), and [interleaved holes](bugs/spare-interleaved-holes.md) stop a catch-up. A rolling upgrade under load, with restores on every node, paid 49,747 transfers once each |
 | [Consent to a redrawing](consent-to-a-redrawing.md) | [It was not asked before the first vote](bugs/genesis-no-consent-before-the-first-vote.md), which gave two final chains |

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"encoding/json"
 	"net/http"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -136,4 +137,21 @@ func TestATransferThatNoPeerWouldTakeSoNearItsExpiryNeedsNoHolder(t *testing.T) 
 	n := amongOthers(t)
 	transfer, _ := n.sign(func(t *ledger.Transfer) { t.ExpiresAtMs = n.nowMs.Load() + 4000 })
 	n.post(transfer, "").wantStatus(http.StatusAccepted, "pending")
+}
+
+func TestCallsThatWaitForHoldersLeaveRoomForTheirCallersOthers(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := stakedNode(t, func(o *options) { o.limits.MemoryMB = 4 })
+		n.HasOtherNodes = func() bool { return true }
+		var calls sync.WaitGroup
+		defer calls.Wait()
+		for i := range 300 {
+			transfer, _ := n.sign(nil)
+			calls.Go(func() { n.post(transfer, "") })
+			time.Sleep(holderWait / 400)
+			if synctest.Wait(); n.get("/v1/status").status != http.StatusOK {
+				t.Fatalf("beside %d calls that wait, the status is refused", i+1)
+			}
+		}
+	})
 }

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/httpapi/admission"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -32,12 +33,13 @@ func (s *Server) awaitKept(c *call, inquiries ...*inquiry) error {
 }
 
 // awaitHolders returns the pending transfers that no peer has owned to in time. One that becomes final meanwhile waits no longer.
+// If there is no room to wait it returns at once, so that some is left for the caller's other calls.
 func (s *Server) awaitHolders(c *call, inquiries []*inquiry) (unheld []*inquiry, _ error) {
 	var over <-chan time.Time
 	for last := false; ; {
 		_, finalized := s.watches.latest()
 		_, unheld, changed := s.splitByHolder(inquiries, s.Pool.AwaitHolders)
-		if inquiries = unheld; len(unheld) == 0 || last {
+		if inquiries = unheld; len(unheld) == 0 || last || over == nil && !c.MayWait(admission.Priority) {
 			return unheld, nil
 		}
 		if over == nil {
