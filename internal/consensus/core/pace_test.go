@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/pacemaker"
@@ -147,5 +148,33 @@ func TestARankThatChangesHandsWithTheScheduleIsOnlyTheNewProposers(t *testing.T)
 	b.core.config.Keys = []bls.PublicKey{after.Proposer}
 	if p := b.nextProposal(); p.Rank != beacon.FirstRank || p.Turn != after.Turn {
 		t.Errorf("the new proposer asks for rank %d in turn %d, and not for the first in turn %d", p.Rank, p.Turn, after.Turn)
+	}
+}
+
+// They voted a round ago, so they still look online.
+func TestAfterAnEmptyWindowARankThatDidNotSignTheParentGetsOneTurn(t *testing.T) {
+	for name, c := range map[string]struct {
+		tripMs uint64
+		died   bool
+		want   beacon.Turn
+	}{
+		"has signed it":                {400, false, pacemaker.WindowTurns},
+		"has not":                      {400, true, 1},
+		"has not, in a network behind": {2500, true, pacemaker.WindowTurns},
+	} {
+		b, head := rounds{[]uint64{c.tripMs}, 10, 5}.play(t)
+		position := head.Header.Position.NextRound()
+		proposer := func(rank beacon.Rank) int {
+			return int(b.core.proposal(position, rank, head.Header.Turn()+1).Proposer[0])
+		}
+		b.nowMs += c.tripMs
+		b.vote(signed(notarize(head), slices.DeleteFunc([]int{0, 1, 2, 3, 4, 5}, func(i int) bool {
+			return c.died && (i == proposer(1) || i == proposer(2))
+		})...))
+		first := b.core.pacemaker.WindowAt(&b.core.head.timing, position, 0)
+		second := b.core.pacemaker.WindowAt(&b.core.head.timing, position, first.Until)
+		if first.Until-first.From < pacemaker.WindowTurns || second.Rank != 2 || second.Until-second.From != c.want {
+			t.Errorf("a second rank that %s has %+v after %+v, want %d turns", name, second, first, c.want)
+		}
 	}
 }

@@ -19,7 +19,8 @@
 // The aim is one block in each round, since a rival can keep the round from being finalized. The first rank leaves 1 to 3 turns after the parent,
 // so that blocks come no faster than rounds end. Each later rank waits out the windows of those before it: usually 4 turns for a rank that has
 // notarized lately, 1 for one that has only finalized, and none for one that is silent or slashed. So a validator that is slower than the quorum
-// has one turn to propose in, and loses that if no finalization of the last 3 slots holds its vote.
+// has one turn to propose in, and loses that if no finalization of the last 3 slots holds its vote. Once a whole window has passed with no
+// block, a rank that did not sign the parent's notarization has one turn too, since it may have died with the first.
 //
 // A block has room for 4,096 transfers until a round has been timed. While rounds are quick it has room for 16,384 or more, and when they are
 // slow for what fits in 2 s, and 512 at least. After a stall it begins again at 4,096. It has less
