@@ -1,8 +1,10 @@
 package latency
 
 import (
+	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
@@ -13,6 +15,8 @@ import (
 )
 
 const members = 1500
+
+var discard = slog.New(slog.DiscardHandler)
 
 // Members below lateFrom are absent, and those from there up to promptFrom are late in every other round.
 const lateFrom, promptFrom = 100, 600
@@ -115,7 +119,7 @@ func TestTheStagesAddUpHoweverTheyOverlap(t *testing.T) {
 		"final before executed": {100, 130, never, 500, 900, []uint64{2000, 100, 30, 770, 0, 0, 900}},
 		"a slow clock":          {-900, -800, -700, -600, -500, []uint64{2000, 0, 0, 0, 0, 0, 0}},
 	} {
-		s := NewStages(slots, slots.StartMs(2), nil)
+		s := NewStages(slots, slots.StartMs(2), nil, discard)
 		for slot := range beacon.Slot(3 * blocksMax) {
 			header := beacon.Header{Slot: slot, Payload: wire.Hash{1}, Rank: beacon.FirstRank + beacon.Rank(slot%2)}
 			at := func(ms int) uint64 { return uint64(int(slots.StartMs(slot)) + ms) }
@@ -148,7 +152,7 @@ func TestOnlyABusyEngineIsBlamedForABlocksWait(t *testing.T) {
 		"it is asked late, behind others":     {true, true, 100, 620},
 		"it is final while others hold it up": {true, false, 100, 800},
 	} {
-		s := NewStages(slots, 0, nil)
+		s := NewStages(slots, 0, nil, discard)
 		for slot := range beacon.Slot(4) {
 			header, dateMs := beacon.Header{Slot: slot, Payload: wire.Hash{1}}, slots.StartMs(slot)
 			if c.busy {
@@ -170,7 +174,7 @@ func TestOnlyABusyEngineIsBlamedForABlocksWait(t *testing.T) {
 
 // BenchmarkABlock is all that one block and one report cost among 1,500 validators, of whom 600 lag.
 func BenchmarkABlock(b *testing.B) {
-	a, s, committee := new(Attendance), NewStages(beacon.Clock{GenesisMs: 1, SlotMs: 2000}, 0, nil), newCommittee(b, 0)
+	a, s, committee := new(Attendance), NewStages(beacon.Clock{GenesisMs: 1, SlotMs: 2000}, 0, nil, discard), newCommittee(b, 0)
 	for round := 0; b.Loop(); round++ {
 		header, nowMs := beacon.Header{Slot: beacon.Slot(round)}, uint64(round*2000+rand.N(500))
 		s.Heard(nowMs, &header, false)
@@ -178,5 +182,37 @@ func BenchmarkABlock(b *testing.B) {
 		playRound(a, committee, round)
 		s.Finalized(nowMs+500, []beacon.Ref{header.Ref()})
 		s.Describe(new(lagsOf(a)))
+	}
+}
+
+func TestOnlyASlowBlockIsLoggedWithItsRankAndStages(t *testing.T) {
+	slots := beacon.Clock{GenesisMs: 1000, SlotMs: 2000}
+	for name, c := range map[string]struct {
+		rank                 beacon.Rank
+		slot                 beacon.Slot
+		notarizedMs, finalMs uint64
+		want                 string
+	}{
+		"an ordinary block":    {1, 2, 1500, 3000, ""},
+		"an idle network's":    {1, 4, 1500, 3000, ""},
+		"a late backup's":      {4, 3, 1500, 3000, "rank=4 date_ms=7000 heard=300 interval=4000 arrival=300 transfers=200 execution=100 notarization=900"},
+		"one slow to notarize": {1, 2, 2100, 3000, "notarization=1500 finalization=900 total=3000"},
+		"one slow to finalize": {1, 2, 1500, 3600, "finalization=2100"},
+	} {
+		var log strings.Builder
+		s := NewStages(slots, 0, nil, slog.New(slog.NewTextHandler(&log, nil)))
+		parent, block := beacon.Header{Slot: 1, Rank: 1}, beacon.Header{Slot: c.slot, Rank: c.rank, Payload: wire.Hash{1}}
+		s.Heard(slots.StartMs(1), &parent, true)
+		s.Finalized(slots.StartMs(2), []beacon.Ref{{Hash: parent.Hash()}})
+		dateMs := slots.StartMs(c.slot)
+		s.Heard(dateMs+300, &block, false)
+		s.Ended(dateMs+500, block.Hash(), Transfers)
+		s.Asked(dateMs+500, block.Hash())
+		s.Ended(dateMs+600, block.Hash(), Execution)
+		s.Ended(dateMs+c.notarizedMs, block.Hash(), Notarization)
+		s.Finalized(dateMs+c.finalMs, []beacon.Ref{{Hash: block.Hash()}})
+		if got := log.String(); (got == "") != (c.want == "") || !strings.Contains(got, c.want) {
+			t.Errorf("%s: logged %q, want %q", name, got, c.want)
+		}
 	}
 }

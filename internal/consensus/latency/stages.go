@@ -2,6 +2,7 @@ package latency
 
 import (
 	"cmp"
+	"log/slog"
 	"slices"
 	"sync"
 
@@ -19,6 +20,8 @@ const (
 	blocksMax = 64
 	// unfinalizedMax bounds the blocks being timed, since a proposer can sign any number.
 	unfinalizedMax = 256
+	// slowMs is how long a block may take to come, to be notarized, or then to be finalized, before it is logged.
+	slowMs = 2000
 )
 
 // Stage is a part of the wait for a block.
@@ -42,6 +45,7 @@ type Stages struct {
 	slots   beacon.Clock
 	startMs uint64
 	seconds *prometheus.HistogramVec
+	logger  *slog.Logger
 
 	mu          sync.Mutex // Guards the fields below.
 	unfinalized *simplelru.LRU[wire.Hash, *passage]
@@ -56,7 +60,8 @@ type Stages struct {
 type passage struct {
 	endedMs [total]uint64 // Zero until the stage has ended.
 	busyMs  uint64        // From when the block waited for the engine, though perhaps behind other blocks.
-	backup  bool
+	round   beacon.Round
+	rank    beacon.Rank
 }
 
 type waits struct {
@@ -65,8 +70,8 @@ type waits struct {
 }
 
 // NewStages times the blocks that are dated after startMs. It registers its histograms, unless registerer is nil.
-func NewStages(slots beacon.Clock, startMs uint64, registerer prometheus.Registerer) *Stages {
-	s := &Stages{slots: slots, startMs: startMs}
+func NewStages(slots beacon.Clock, startMs uint64, registerer prometheus.Registerer, logger *slog.Logger) *Stages {
+	s := &Stages{slots: slots, startMs: startMs, logger: logger}
 	s.unfinalized, _ = simplelru.NewLRU[wire.Hash, *passage](unfinalizedMax, nil) // It fails only for a size below 1.
 	s.seconds = promauto.With(registerer).NewHistogramVec(prometheus.HistogramOpts{
 		Name:    "larchmont_beacon_stage_seconds",
@@ -81,7 +86,7 @@ func (s *Stages) Heard(nowMs uint64, header *beacon.Header, whole bool) {
 	hash, dateMs := header.Hash(), s.slots.TurnStartMs(header.Turn())
 	s.mu.Lock()
 	if dateMs >= s.startMs && !s.unfinalized.Contains(hash) {
-		s.unfinalized.Add(hash, &passage{endedMs: [total]uint64{interval: dateMs, Arrival: nowMs}, backup: header.Rank > beacon.FirstRank})
+		s.unfinalized.Add(hash, &passage{endedMs: [total]uint64{interval: dateMs, Arrival: nowMs}, round: header.Position.Round, rank: header.Rank})
 	}
 	s.mu.Unlock()
 	if whole {
@@ -131,9 +136,27 @@ func (s *Stages) Finalized(nowMs uint64, blocks []beacon.Ref) {
 			for stage, ms := range w.ms {
 				s.seconds.WithLabelValues(stageNames[stage]).Observe(float64(ms) / 1000)
 			}
+			if w.isSlow() {
+				s.logSlow(p, w)
+			}
 		}
 		s.parentMs = p.endedMs[interval]
 	}
+}
+
+// isSlow leaves out the wait for a first rank's block, which on an idle network is long by choice.
+func (w waits) isSlow() bool {
+	return w.backup && w.ms[interval] > slowMs || w.ms[total]-w.ms[finalization] > slowMs || w.ms[finalization] > slowMs
+}
+
+// logSlow gives the block's date, since it may be final much later, and how much of its arrival passed before it was heard of.
+func (s *Stages) logSlow(p *passage, w waits) {
+	dateMs := p.endedMs[interval]
+	figures := []any{"round", p.round, "rank", p.rank, "date_ms", dateMs, "heard", max(p.endedMs[Arrival], dateMs) - dateMs}
+	for stage, ms := range w.ms {
+		figures = append(figures, stageNames[stage], ms)
+	}
+	s.logger.Info("a slow block, by stage in ms", figures...)
 }
 
 // split gives each moment to the first stage that had not ended by then, so the stages add up although they overlap:
@@ -142,7 +165,7 @@ func (s *Stages) Finalized(nowMs uint64, blocks []beacon.Ref) {
 // But an idle engine holds nothing up. A whole block that it has not been asked about lacks its parent, or is a
 // backup's that is not due, or has a rival. That wait is for the network, and so counts as [Arrival].
 func (p *passage) split(parentMs, finalMs uint64) waits {
-	w, dateMs := waits{backup: p.backup}, p.endedMs[interval]
+	w, dateMs := waits{backup: p.rank > beacon.FirstRank}, p.endedMs[interval]
 	beganMs, finalMs := min(parentMs, dateMs), max(finalMs, dateMs)
 	for stage, endedMs := range p.endedMs {
 		endedMs = min(max(cmp.Or(endedMs, finalMs), beganMs), finalMs)
