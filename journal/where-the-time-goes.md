@@ -304,3 +304,13 @@ We had dropped the worst 44 of 172 by two trial loads. That hardly helps. In the
 - We did not trace why. Aggregators dial only the first two ranks that look online, so it probably went by gossip, without parity, and voters then asked dead peers for the transfers that they lacked.
 
 **What to try next.** Have aggregators dial a later rank once its window is near, and take a connection's reset as word that its validators are gone. Slow machines do not explain this round, so better ones alone would not pass the day.
+
+## Fewer crossings
+
+**The questions, written before the runs.** Two levels of aggregators, hubs and parity start only above 256 hosts, so one machine cannot answer these.
+
+1. `switch-day-400`, on 16 machines in packets of 1,500 bytes with no loss, has never been played. With only the remedies for dead proposers, where does its time go, what do its slow blocks log, and what do profiles of its nodes and returners show?
+2. The same again with the changes for speed: do they act on real links, and does every promise hold?
+3. Then `switch-day`, once, on 128 machines.
+
+The terms are those of the earlier runs: CUBIC, round trips of 420 to 460 ms on 400 nodes and 310 to 340 on 3,200, and the same rule for a void run. No machine is dropped beforehand.
