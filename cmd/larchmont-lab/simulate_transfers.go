@@ -45,6 +45,8 @@ func simulateTransfersCommand() *cobra.Command {
 	flags.IntVar(&config.Policy.LowHopPercent, "low-hop-percent", config.Policy.LowHopPercent, "percent of a node's transfers that count as low-hop")
 	flags.IntVar(&config.Sources, "sources", config.Sources, "hosts that a coming proposer asks, beside its peers")
 	flags.IntVar(&config.Hubs, "hubs", 0, "nodes that carry transfers to the proposers; a network with over 256 validator hosts has 48")
+	flags.IntVar(&config.HubsPerGroup, "hubs-per-group", config.HubsPerGroup, "hubs to which each node sends its clients' transfers")
+	flags.BoolVar(&config.HubsCarry, "hubs-carry", config.HubsCarry, "whether hubs push those to their users")
 	flags.IntVar(&config.FaultyPercent, "faulty", 0, "percent of nodes that fail when measuring starts")
 	flags.StringVar((*string)(&config.Fault), "fault", string(config.Fault), "how: dead, withholding or mislabelling")
 	flags.IntVar(&config.StarvedPercent, "starved", 0, "percent of nodes that wait for the processor before each beat")

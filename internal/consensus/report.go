@@ -31,7 +31,7 @@ func (n *node) report() engineapi.Report {
 		Keys: len(n.signer.Keys()), ActiveKeys: committee.Pick(n.driver.Keys()).Count(),
 		NotFinalizing: cmp.Or(n.whyKeysCannotSign(), view.NotFinalizing),
 		Peers:         len(n.host.Peers()), ClockOffsetMs: n.syncer.ClockOffsetMs(), NextProposalMs: n.nextProposalMs(),
-		Hub: votes.Hubs.Own, Hubs: votes.Hubs.All, TimeServers: n.polled.Load(),
+		Hubs: votes.Hubs.Hubs, TimeServers: n.polled.Load(),
 		Census: n.validators(view, syncing), Roll: n.roll(view, &votes), ConfirmedMs: view.ConfirmedMs,
 		KeyFaults: n.keyFaults(view.Finalized.State, committee, votes.Online), Versions: n.versions(view.Finalized.State),
 		Latency: n.latency(), Unreachable: n.host.Unreachable(), AwaitsGenesis: n.awaitsGenesis(syncing), MadeAtMs: made.UnixMilli(),

@@ -238,10 +238,7 @@ type Report struct {
 	KeyFaults []rest.KeyFault `json:"key_faults,omitempty"`
 	// NextProposalMs is when the node expects to ask for a payload, or zero if not soon.
 	NextProposalMs uint64 `json:"next_proposal_ms,omitempty"`
-	// Hub is the address of an engine from which proposers gather, and so a good place to send clients' transfers.
-	// Hubs are all those that are known, for this node's own proposal.
-	Hub  string   `json:"hub,omitempty"`
-	Hubs []string `json:"hubs,omitempty"`
+	Hubs
 	// ClockOffsetMs estimates how far the clock is ahead of the peers'.
 	ClockOffsetMs int64 `json:"clock_offset_ms"`
 	// TimeServers is nil until they have been asked.
@@ -259,4 +256,18 @@ type Report struct {
 	Census *rest.Validators `json:"census,omitempty"`
 	// Roll comes about as often, but also while syncing. The engine keeps the last.
 	Roll *rollcall.Roll `json:"roll,omitempty"`
+}
+
+// HubMatesMax is how many of [Hubs.HubMates] count.
+const HubMatesMax = 2
+
+// Hubs is the part of a [Report] that names the engines from which proposers gather, by their addresses.
+type Hubs struct {
+	// Hub is this node's own. It and its mates, the others of its group, are where to send clients' transfers.
+	Hub      string   `json:"hub,omitempty"`
+	HubMates []string `json:"hub_mates,omitempty"`
+	// All are those that are known, for this node's own proposal.
+	All []string `json:"hubs,omitempty"`
+	// IsHub says that other nodes are told of this engine.
+	IsHub bool `json:"is_hub,omitempty"`
 }

@@ -96,6 +96,7 @@ type Collector struct {
 	log     *slog.Logger
 	votes   *p2p.Stream
 	hubs    *p2p.Stream
+	mates   *p2p.Stream
 	records *records
 
 	standing atomic.Pointer[standing]
@@ -151,6 +152,7 @@ func New(config Config) (*Collector, error) {
 		Handle: c.receive,
 	})
 	c.hubs = config.Host.Stream(p2p.StreamConfig{Name: hubStream, MessageBytesMax: addressBytesMax, PerSecond: 2, Burst: 24, Handle: c.receiveHub})
+	c.mates = config.Host.Stream(p2p.StreamConfig{Name: matesStream, MessageBytesMax: matesBytesMax, PerSecond: 2, Burst: 24, Handle: c.receiveMates})
 	return c, nil
 }
 

@@ -1,11 +1,14 @@
 package aggregation
 
 import (
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/aggregation/route"
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 )
 
@@ -13,21 +16,26 @@ const (
 	// hubStream carries the address of the sender's engine. Package route says what a hub is for.
 	hubStream       = "hub/1"
 	addressBytesMax = 512
+	// matesStream carries those of the other hubs of the sender's group, with a space between. A node without validators hears from one only.
+	matesStream   = "hub-mates/1"
+	matesBytesMax = engineapi.HubMatesMax * (addressBytesMax + 1)
 	// An address is repeated every hubSlots, and lapses after twice that.
 	hubSlots = 8
 )
 
 // Hubs are addresses of engines, for this node's engine to use.
 type Hubs struct {
-	Own string   // Where to send its clients' transfers, or empty.
-	All []string // Where to gather transfers before a proposal.
+	engineapi.Hubs
+
 	// Aggregators are the consensus processes beside those engines. They have dialled this node if it is about to propose.
 	Aggregators []p2p.PeerID
 }
 
+// A hubWord has an address, or else mates.
 type hubWord struct {
 	from    route.Peer
 	address string
+	mates   []string
 	at      time.Time
 }
 
@@ -35,22 +43,45 @@ type hubWord struct {
 type hubBook struct {
 	heard  map[route.Peer]hubWord
 	toldAt map[route.Peer]time.Time
+	mates  hubWord  // The last from this node's own hub.
+	told   []string // This node's mates, as it last told them.
 }
 
 func (c *Collector) receiveHub(from p2p.PeerID, address []byte) error {
 	if _, err := p2p.AddressPeer(string(address)); err != nil {
 		return err
 	}
-	select {
-	case c.hubWords <- hubWord{from: route.Peer(from), address: string(address), at: time.Now()}:
-	case <-c.stopped:
-	}
+	c.passOn(hubWord{from: route.Peer(from), address: string(address), at: time.Now()})
 	return nil
 }
 
+func (c *Collector) receiveMates(from p2p.PeerID, message []byte) error {
+	mates := strings.Fields(string(message))
+	if len(mates) > engineapi.HubMatesMax {
+		return fmt.Errorf("%w: a hub has %d mates at most, not %d", p2p.ErrMisbehaved, engineapi.HubMatesMax, len(mates))
+	}
+	for _, address := range mates {
+		if _, err := p2p.AddressPeer(address); err != nil {
+			return err
+		}
+	}
+	c.passOn(hubWord{from: route.Peer(from), mates: mates, at: time.Now()})
+	return nil
+}
+
+func (c *Collector) passOn(word hubWord) {
+	select {
+	case c.hubWords <- word:
+	case <-c.stopped:
+	}
+}
+
 func (l *loop) hearHub(word hubWord) {
-	if l.router.MayBeHub(word.from) {
+	switch {
+	case word.address != "" && l.router.MayBeHub(word.from):
 		l.book.heard[word.from] = word
+	case word.address == "" && word.from == l.router.OwnHub():
+		l.book.mates = word
 	}
 }
 
@@ -59,18 +90,43 @@ func (l *loop) tendHubs() (hubs Hubs) {
 	every := hubSlots * time.Duration(l.config.Slots.SlotMs) * time.Millisecond
 	maps.DeleteFunc(l.book.toldAt, func(_ route.Peer, at time.Time) bool { return time.Since(at) >= every })
 	maps.DeleteFunc(l.book.heard, func(_ route.Peer, word hubWord) bool { return time.Since(word.at) >= 2*every })
-	if address := l.config.EngineAddress; address != nil && address() != "" {
-		for _, user := range l.router.HubUsers() {
-			if _, told := l.book.toldAt[user]; !told && l.hubs.ListedBy(p2p.PeerID(user)) {
-				l.book.toldAt[user] = time.Now()
-				l.hubs.Send(p2p.PeerID(user), []byte(address()))
-			}
-		}
-	}
 	for _, word := range l.book.heard {
 		hubs.All, hubs.Aggregators = append(hubs.All, word.address), append(hubs.Aggregators, p2p.PeerID(word.from))
 	}
 	slices.Sort(hubs.All)
-	hubs.Own = l.book.heard[l.router.OwnHub()].address
+	own := l.router.OwnHub()
+	hubs.Hub = l.book.heard[own].address
+	// A host hears from all its group's aggregators itself.
+	for _, mate := range l.router.GroupHubs() {
+		if word, heard := l.book.heard[mate]; heard && mate != own && len(hubs.HubMates) < engineapi.HubMatesMax {
+			hubs.HubMates = append(hubs.HubMates, word.address)
+		}
+	}
+	if hubs.HubMates == nil && time.Since(l.book.mates.at) < 2*every {
+		hubs.HubMates = l.book.mates.mates
+	}
+	if address := l.config.EngineAddress; address != nil && address() != "" {
+		hubs.IsHub = l.router.IsHub()
+		l.tellUsers(address(), hubs.HubMates)
+	}
 	return hubs
+}
+
+func (l *loop) tellUsers(address string, mates []string) {
+	changed := !slices.Equal(mates, l.book.told)
+	l.book.told = mates
+	for _, user := range l.router.HubUsers() {
+		_, told := l.book.toldAt[user]
+		id := p2p.PeerID(user)
+		if told && !changed || !l.hubs.ListedBy(id) {
+			continue
+		}
+		if !told {
+			l.book.toldAt[user] = time.Now()
+			l.hubs.Send(id, []byte(address))
+		}
+		if l.router.Informs(user) && l.mates.ListedBy(id) {
+			l.mates.Send(id, []byte(strings.Join(mates, " ")))
+		}
+	}
 }

@@ -116,12 +116,12 @@ func (e *Engine) NextProposalMs() uint64 {
 	return 0
 }
 
-// Hubs is the consensus layer's last word on [engineapi.Report.Hub] and the others. They are of no use to miners.
-func (e *Engine) Hubs() (own string, all []string) {
+// Hubs is the consensus layer's last word on them. They are of no use to miners.
+func (e *Engine) Hubs() engineapi.Hubs {
 	if contact := e.contact.Load(); contact != nil && e.chain.Status().Finalized != nil {
-		return contact.Report.Hub, contact.Report.Hubs
+		return contact.Report.Hubs
 	}
-	return "", nil
+	return engineapi.Hubs{}
 }
 
 // FarBehind is the consensus layer's recent word that the node is far behind finality. That says nothing of the ledger

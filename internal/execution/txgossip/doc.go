@@ -28,6 +28,7 @@
 //	transfer-offers/1  up to 1,024 ids of transfers that the sender holds; the last may be a marker, which asks for an answer
 //	transfer-wants/1   those of them that the receiver lacks
 //	gather/2           the time of a coming proposal, which asks for transfers; with the top bit set, only for clients'
+//	hub-subscribe/1    nothing; asks a hub to push, for 20 s, the transfers that it hears at first hand
 //	bundles/1          nothing; nodes of the second release push bundles only to a host that lists it
 //
 // # Limits

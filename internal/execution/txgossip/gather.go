@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/txgossip/plumtree"
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
@@ -16,7 +17,7 @@ import (
 // that is about to propose asks hosts that are not its peers to send it their clients' transfers. In a
 // small network that is every host. In a large one it is a sample, and they and its peers also send what
 // they hear early: some one of them hears nearly every transfer within two hops. In the largest, the sample
-// includes the hubs, one of which hears each transfer in a single hop. Nothing depends on
+// includes the hubs, three of which hear each transfer in a single hop. Nothing depends on
 // it: whatever is gathered also comes by gossip.
 const (
 	// dialAhead allows for a handshake on a slow link, and askAhead for a round trip.
@@ -29,26 +30,25 @@ const (
 	ownOnly  = 1 << 63
 )
 
-// gather keeps in touch with this node's hub, and asks around before each of its proposals, until ctx ends.
+// gather keeps in touch with this node's hubs, and asks around before each of its proposals, until ctx ends.
 func (r *Gossip) gather(ctx context.Context) {
 	protected := map[p2p.PeerID]func(){}
 	defer r.config.Host.ProtectOnly(protected, nil)
+	var subscribed subscription
 	for range await.Ticks(ctx, askEvery) {
-		var own string
-		var all []string
+		var hubs engineapi.Hubs
 		if r.config.Hubs != nil {
-			own, all = r.config.Hubs()
+			hubs = r.config.Hubs()
 		}
-		hub, proposalMs := r.locate([]string{own}), r.config.NextProposalMs()
-		r.setHub(hub)
+		own, proposalMs := r.tendHubs(hubs, &subscribed), r.config.NextProposalMs()
 		ahead := r.config.Clock.Until(proposalMs)
 		// Under a backlog the block will be full without asking, and each stranger costs a handshake.
 		if proposalMs == 0 || r.backlogged() || ahead <= -askEvery || ahead >= dialAhead {
-			r.config.Host.ProtectOnly(protected, hub)
+			r.config.Host.ProtectOnly(protected, own)
 			continue
 		}
-		sources := r.sources(r.locate(all))
-		r.config.Host.ProtectOnly(protected, append(hub, sources...))
+		sources := r.sources(r.locate(hubs.All))
+		r.config.Host.ProtectOnly(protected, append(own, sources...))
 		if ahead < askAhead {
 			r.ask(sources, proposalMs)
 		}
@@ -67,16 +67,6 @@ func (r *Gossip) locate(addresses []string) (hosts []p2p.PeerID) {
 		}
 	}
 	return hosts
-}
-
-func (r *Gossip) setHub(located []p2p.PeerID) {
-	var hub plumtree.Peer
-	if len(located) > 0 && r.config.Host.Connected(located[0]) {
-		hub = plumtree.Peer(located[0])
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.router.SetHub(hub)
 }
 
 // sources adds strangers to the hubs. Anyone can find the hubs and crowd them, so they never replace over half of those.

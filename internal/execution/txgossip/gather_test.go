@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/txgossip/plumtree"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
@@ -87,8 +88,8 @@ func TestAHubCarriesTransfersToAProposerAmongNodesWithNoPeers(t *testing.T) {
 		hub.mu.Unlock()
 		p2ptest.Await(t, "the hub has those", func() bool { hub.Flush(); return hub.pool.Len() == heard })
 
-		source.hub.Store(hub.host.Address())
-		proposer.hub.Store(hub.host.Address())
+		source.hubs.Store(engineapi.Hubs{Hub: hub.host.Address()})
+		proposer.hubs.Store(engineapi.Hubs{All: []string{hub.host.Address()}})
 		var sent []wire.Hash
 		p2ptest.Await(t, "the proposer has one of the source's", func() bool {
 			proposer.proposalMs.Store(uint64(time.Now().Add(time.Second).UnixMilli()))

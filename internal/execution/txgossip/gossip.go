@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/txgossip/plumtree"
 	"github.com/larchmont-pay/larchmont/internal/platform/await"
 	"github.com/larchmont-pay/larchmont/internal/platform/clock"
@@ -76,9 +77,8 @@ type Config struct {
 	AtBlock func() bool
 	// NextProposalMs returns when the node next proposes a block, or zero if not soon.
 	NextProposalMs func() uint64
-	// Hubs returns the address of the host to which the node sends its clients' transfers, if there is one, and
-	// those of all the hosts to which nodes send theirs. It may be nil.
-	Hubs func() (own string, all []string)
+	// Hubs returns the consensus layer's word on them. It may be nil.
+	Hubs func() engineapi.Hubs
 	// Scale multiplies the transfers that are kept and queued for peers. Zero means one.
 	Scale   int
 	Clock   clock.Clock
@@ -95,6 +95,8 @@ type Gossip struct {
 	count     counters
 	startedAt time.Time
 	rankSeed  maphash.Seed
+
+	subscriptions *p2p.Stream
 
 	wake chan struct{}
 	done chan struct{}
@@ -137,6 +139,7 @@ func New(config Config) *Gossip {
 		PerSecond: messagesPerSecond, Burst: 400, Handle: r.receive,
 	})
 	r.asks = config.Host.Stream(p2p.StreamConfig{Name: "gather/2", MessageBytesMax: askBytes, PerSecond: 2, Burst: 8, Handle: r.receiveAsk})
+	r.subscriptions = config.Host.Stream(p2p.StreamConfig{Name: subscribeStream, PerSecond: 2, Burst: 8, Handle: r.receiveSubscription})
 	// This one carries nothing. A node of the second release pushes bundles only to a host that lists it.
 	config.Host.Stream(p2p.StreamConfig{Name: "bundles/1", PerSecond: 1, Burst: 1, Handle: func(p2p.PeerID, []byte) error { return nil }})
 	r.offers, r.wants = r.idStream(offerStream, r.receiveOffer), r.idStream(wantStream, r.receiveWant)
@@ -282,9 +285,12 @@ func (r *Gossip) beat() {
 }
 
 func (r *Gossip) send(out []plumtree.Envelope) {
-	for _, e := range out {
-		r.count.sent(e.Message)
-		r.stream.Send(p2p.PeerID(e.To), e.Message.Encode())
+	var encoded []byte
+	for i, e := range out {
+		if r.count.sent(e); i == 0 || e.Message != out[i-1].Message {
+			encoded = e.Message.Encode()
+		}
+		r.stream.Send(p2p.PeerID(e.To), encoded)
 	}
 }
 

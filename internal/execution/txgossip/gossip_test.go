@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/larchmont-pay/larchmont/internal/engineapi"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/blocktree"
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/query"
 	"github.com/larchmont-pay/larchmont/internal/execution/mempool"
@@ -41,7 +42,7 @@ type node struct {
 
 	proposalMs      atomic.Uint64
 	outboxed        atomic.Int64
-	hub             atomic.Value // An address.
+	hubs            atomic.Value // An [engineapi.Hubs].
 	isBehind        atomic.Bool
 	isSlow, atBlock atomic.Bool
 }
@@ -75,9 +76,9 @@ func newNodeOn(t *testing.T, fs vfs.FS, config p2p.Config, legacy bool) *node {
 	n := &node{host: host, pool: p}
 	n.Gossip = New(Config{
 		Host: host, Pool: countingPool{p, &n.outboxed}, NextProposalMs: n.proposalMs.Load,
-		Hubs: func() (string, []string) {
-			hub, _ := n.hub.Load().(string)
-			return hub, []string{hub}
+		Hubs: func() engineapi.Hubs {
+			hubs, _ := n.hubs.Load().(engineapi.Hubs)
+			return hubs
 		},
 		Slow: n.isSlow.Load, AtBlock: n.atBlock.Load,
 		Behind: n.isBehind.Load, Shadowed: func() (bool, []p2p.PeerID) { return legacy, nil }, Mined: func(wire.Hash) *ledger.Transfer { return nil },

@@ -10,6 +10,8 @@ import (
 type counters struct {
 	taken, refused, duplicates prometheus.Counter
 	announced, pulls, routes   prometheus.Counter
+	carried                    prometheus.Counter
+	hubs, users                prometheus.Gauge
 }
 
 func newCounters(registry prometheus.Registerer) counters {
@@ -25,10 +27,16 @@ func newCounters(registry prometheus.Registerer) counters {
 		announced: counter("larchmont_txgossip_announcements_total", "Transfers that peers announced and did not push."),
 		pulls:     counter("larchmont_txgossip_pulls_total", "Requests sent for a transfer that was announced and had not come."),
 		routes:    counter("larchmont_txgossip_grafts_and_prunes_total", "Times that a peer was told to start or stop pushing an origin's transfers."),
+		carried:   counter("larchmont_txgossip_carried_total", "Copies of transfers that this node, as a hub, pushed to its users."),
+		hubs:      metrics.NewGauge(prometheus.GaugeOpts{Name: "larchmont_txgossip_hubs", Help: "Hubs to which this node sends its clients' transfers."}),
+		users:     metrics.NewGauge(prometheus.GaugeOpts{Name: "larchmont_txgossip_hub_users", Help: "Nodes that have subscribed to this one as their hub."}),
 	}
 }
 
-func (c *counters) sent(m *plumtree.Message) {
-	c.pulls.Add(float64(len(m.Pulled)))
-	c.routes.Add(float64(len(m.Routes)))
+func (c *counters) sent(e plumtree.Envelope) {
+	c.pulls.Add(float64(len(e.Message.Pulled)))
+	c.routes.Add(float64(len(e.Message.Routes)))
+	if e.Carried {
+		c.carried.Add(float64(len(e.Message.Pushes)))
+	}
 }

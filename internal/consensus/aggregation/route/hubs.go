@@ -2,8 +2,8 @@ package route
 
 import "slices"
 
-// The engine of each group aggregator is a hub. Every engine sends its clients' transfers to one hub, and a coming
-// proposer gathers from all of them, so a transfer reaches it in two hops. The engines do that on their own network.
+// The engine of each group aggregator is a hub. Every engine sends its clients' transfers to the hubs of one group. A coming
+// proposer gathers from all hubs, and each passes them down to its users, so a transfer reaches both in two hops. The engines do that on their own network.
 // The router only says who should be told of whose.
 
 // HubUsers returns those who should know where this node's engine is.
@@ -12,6 +12,23 @@ func (r *Router) HubUsers() []Peer {
 		return nil
 	}
 	return distinct(append(r.dependants(), r.reachable(r.proposersToDial())...))
+}
+
+// IsHub reports whether this node's engine is one.
+func (r *Router) IsHub() bool { return r.carriesDown() }
+
+// Informs reports whether a node without validators has asked this one for certificates.
+func (r *Router) Informs(peer Peer) bool {
+	_, listens := r.listeners[peer]
+	return listens
+}
+
+// GroupHubs returns the aggregators of this node's group, if it is in one.
+func (r *Router) GroupHubs() []Peer {
+	if r.roster.byPeer[r.Self] == nil || !r.twoLevels() {
+		return nil
+	}
+	return r.serving(r.terms(0)[0].group)
 }
 
 // MayBeHub reports whether a peer is a group aggregator, or one of the spares.
@@ -27,12 +44,8 @@ func (r *Router) OwnHub() Peer {
 	if informants := r.informants(); len(informants) > 0 {
 		return informants[0]
 	}
-	if r.roster.byPeer[r.Self] == nil || !r.twoLevels() || r.ServesGroup() {
-		return ""
-	}
-	group := r.terms(0)[0].group
-	if serving := r.serving(group); len(serving) > 0 {
-		return serving[slices.Index(group, r.Self)%len(serving)]
+	if serving := r.GroupHubs(); len(serving) > 0 && !r.ServesGroup() {
+		return serving[slices.Index(r.terms(0)[0].group, r.Self)%len(serving)]
 	}
 	return ""
 }

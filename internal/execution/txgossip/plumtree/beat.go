@@ -124,6 +124,7 @@ func (r *Router) Beat(nowMs uint64) (out []Envelope, due bool) {
 	r.dismissTransients(nowMs)
 	if r.pace.beatMs, r.pace.rushMs = nowMs+BeatMs+r.pace.extraMs, 0; full {
 		r.pace.fullBeatMs = nowMs + r.pace.restMs()
+		out = r.carryDown(nowMs, out)
 	}
 	if spanMs := int(nowMs - r.pace.sinceMs); spanMs >= 1000 {
 		r.pace.busy, r.pace.seen, r.pace.sinceMs = r.pace.seen*1000 >= busyPerSecond*spanMs, 0, nowMs
@@ -152,7 +153,7 @@ func (r *Router) send(nowMs uint64, l *link, out []Envelope) []Envelope {
 	l.pressing = false
 	for l.next.Quiet = l.isPeer && !l.isUpstream; !l.told || !l.next.empty(); l.told = true {
 		m := l.next.cut()
-		out, r.upload.sentBytes = append(out, Envelope{l.id, m}), r.upload.sentBytes+m.Size()
+		out, r.upload.sentBytes = append(out, Envelope{To: l.id, Message: m}), r.upload.sentBytes+m.Size()
 	}
 	return out
 }

@@ -109,7 +109,7 @@ func TestWhatIsShedCanStillBePulledAndIsPushedAgainOnceTheLoadFalls(t *testing.T
 
 func TestABusyNodeSendsARareTransferOfItsOwnAtOnceAndToItsHub(t *testing.T) {
 	b := newBench("peer")
-	b.SetHub("hub")
+	b.SetHubs("hub")
 	for range 30 {
 		var m Message
 		for range 50 {

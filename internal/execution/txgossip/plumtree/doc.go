@@ -6,7 +6,7 @@
 // whole transfer. A lazy one only announces it, in eight bytes, and is asked for it (a pull) if it does
 // not come from elsewhere. Making a peer lazy is called pruning, and making it eager again is grafting.
 //
-// It departs from the paper in four ways:
+// It departs from the paper in five ways:
 //   - There is a tree for each origin, the node that took the transfer from a client, so that each
 //     origin's transfers come to travel the quickest paths from there.
 //   - A duplicate does not prune its sender. Every few seconds the receiver looks at who offered one of
@@ -15,6 +15,7 @@
 //   - A transfer carries its hop count. The few that reach a node in unusually few hops are pushed even
 //     on pruned links, and to a coming proposer that asks.
 //   - A node that sends more than its budget sheds routes (upload.go).
+//   - In a large network a few hubs push each transfer to some hundreds of nodes, where its tree gets more roots (carry.go).
 //
 // Origins, hops, announcements and pulls are hearsay. It promises that:
 //   - If an honest upstream peer offers a transfer, it is pushed, or that upstream peer is asked for it
@@ -24,6 +25,7 @@
 //   - An upstream peer that only announces never displaces the one that delivers first.
 //   - A peer can pull no more than it was announced, so a link never carries more than one copy.
 //   - Nor do the callers of one subnet get more than one copy between them, of other nodes' transfers.
+//   - A hub sends its users carriedBytesPerSecond at most, whoever they are and whatever hops its senders claim.
 //   - Nothing is offered to a peer before the caller has accepted it.
 //   - Every table is bounded, and one peer's announcements cannot crowd out another's.
 package plumtree

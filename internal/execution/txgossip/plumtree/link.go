@@ -37,6 +37,8 @@ const (
 type Envelope struct {
 	To      Peer
 	Message *Message
+	// Carried says that it goes from a hub to a user. Those of one beat share their message.
+	Carried bool
 }
 
 // A link is a peer, or a transient host that gathers transfers for a block.
@@ -202,7 +204,7 @@ func (r *Router) noteAsk(nowMs uint64, by Peer, subnet string, proposalMs uint64
 
 func (r *Router) dismissTransients(nowMs uint64) {
 	r.transients = slices.DeleteFunc(r.transients, func(l *link) bool {
-		over := nowMs >= l.askLapsesMs && (l.id != r.hub || l.next.empty())
+		over := nowMs >= l.askLapsesMs && (l.next.empty() || !slices.Contains(r.hubs, l.id))
 		if over {
 			delete(r.links, l.id)
 		}
@@ -219,9 +221,9 @@ func (r *Router) linkTo(id Peer) *link {
 	return l
 }
 
-// SetHub names a host that is sent this node's own transfers, as its peers are, because coming proposers gather
-// from it. Empty is none.
-func (r *Router) SetHub(id Peer) { r.hub = id }
+// SetHubs names the hosts that are sent this node's own transfers, as its peers are, because coming proposers gather
+// from them and they have users.
+func (r *Router) SetHubs(ids ...Peer) { r.hubs = ids }
 
 func (l *link) gathersLowHop(nowMs uint64) bool {
 	return l.asksLowHop && nowMs < l.proposalMs && l.proposesSoon(nowMs)

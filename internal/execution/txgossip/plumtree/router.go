@@ -46,8 +46,8 @@ type Router struct {
 
 	links      map[Peer]*link
 	peers      []*link // In order of rank.
-	transients []*link // Coming proposers that are not peers, and the hub while it is owed something.
-	hub        Peer
+	transients []*link // Coming proposers that are not peers, and hubs while they are owed something.
+	hubs       []Peer
 	accepted   int // Counts the transfers of other nodes that the pool has taken.
 	behind     bool
 	farBehind  bool
@@ -70,6 +70,7 @@ type Router struct {
 	hopCounts   hopCounts
 	pace        pace
 	upload      upload
+	carrier     carrier
 }
 
 // A Transfer is one that this node has lately seen. Its exported fields never change.
@@ -205,6 +206,7 @@ func (r *Router) Accept(nowMs uint64, t *Transfer) {
 	r.hopCounts.count(t.hops, r.policy.LowHopPercent)
 	r.accepted++
 	r.upload.copyBytes += len(t.Encoded)
+	r.noteForUsers(t)
 	early := r.hopCounts.isEarly(t.hops, t.key^Key(r.origin))
 	for _, links := range [][]*link{r.peers, r.transients} {
 		for _, l := range links {
@@ -220,7 +222,7 @@ func (r *Router) Accept(nowMs uint64, t *Transfer) {
 // Refuse notes that the pool did not want an arrival, though it may later.
 func (r *Router) Refuse(t *Transfer) { t.refused = true }
 
-// Publish sends a transfer, with this node as its origin, to every peer and coming proposer, and to the hub.
+// Publish sends a transfer, with this node as its origin, to every peer and coming proposer, and to its hubs.
 func (r *Router) Publish(nowMs uint64, encoded []byte) {
 	key := KeyOf(encoded)
 	t := &Transfer{Encoded: encoded, key: key, origin: r.ownOrigin(key), accepted: true}
@@ -230,8 +232,9 @@ func (r *Router) Publish(nowMs uint64, encoded []byte) {
 		r.upload.copyBytes, r.upload.ownBytes = r.upload.copyBytes+len(encoded), r.upload.ownBytes+len(encoded)
 	}
 	r.pace.mayRushOwn(nowMs)
-	if r.hub != "" {
-		r.linkTo(r.hub)
+	r.noteForUsers(t)
+	for _, hub := range r.hubs {
+		r.linkTo(hub)
 	}
 	for place, l := range r.peers {
 		if r.shedsOwn(place, t.origin) {

@@ -42,6 +42,9 @@ type Config struct {
 	Sources int
 	// Hubs is how many nodes are sent the others' own transfers, and asked by every proposer. They replace up to half of the sources.
 	Hubs int
+	// A node sends to HubsPerGroup of them. If HubsCarry, it subscribes to one.
+	HubsPerGroup int
+	HubsCarry    bool
 
 	Fault         Fault
 	FaultyPercent int
@@ -57,7 +60,7 @@ func DefaultConfig(nodes int) Config {
 	c := Config{
 		Seed: 1, Nodes: nodes, Origins: min(nodes, 400), PerSecond: 1000, Warm: 10 * time.Second, Measure: 6 * time.Second,
 		Policy: plumtree.DefaultPolicy(), Sources: plumtree.SourcesMax, Fault: Dead, BlockEveryMs: slotMs,
-		StarvedWait: 200 * time.Millisecond,
+		StarvedWait: 200 * time.Millisecond, HubsPerGroup: 3, HubsCarry: true,
 	}
 	switch {
 	case nodes < 100:
@@ -95,8 +98,8 @@ func (c Config) check() error {
 		return errors.New("links must take a millisecond or more, and the longest no less than the shortest")
 	case c.PerSecond < 1 || c.Warm < 0 || c.Measure < slotMs*time.Millisecond:
 		return errors.New("there must be some transfers, measured for a slot or more")
-	case c.Hubs < 0 || c.Hubs > c.Nodes:
-		return errors.New("there cannot be more hubs than nodes, or fewer than none")
+	case c.Hubs < 0 || c.Hubs > c.Nodes || c.HubsPerGroup < 1:
+		return errors.New("there cannot be more hubs than nodes, or fewer than none, and a group has one or more")
 	case c.BlockEveryMs == 0:
 		return errors.New("blocks must be a millisecond or more apart")
 	case c.FaultyPercent < 0 || c.FaultyPercent > 90:

@@ -24,6 +24,7 @@ type node struct {
 	router *plumtree.Router
 	random *rand.Rand
 	peers  []*node
+	users  []*node // If it is a hub.
 	faulty bool
 	// starved nodes wait for the processor before each beat.
 	starved bool
@@ -44,6 +45,9 @@ type node struct {
 func (n *node) failed(nowMs uint64) bool { return n.faulty && nowMs >= n.fromMs }
 
 func (n *node) run(untilMs uint64) {
+	for _, user := range n.users {
+		n.router.Subscribed(untilMs, user.id, string(user.id))
+	}
 	for {
 		eventMs, clientMs, beatMs := uint64(math.MaxUint64), uint64(math.MaxUint64), uint64(math.MaxUint64)
 		if atMs, found := n.inbox.Next(); found {

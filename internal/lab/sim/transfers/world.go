@@ -82,9 +82,24 @@ func (w *world) connect(random *rand.Rand) {
 		}
 	}
 	if w.hubs = w.nodes[w.Nodes-w.Hubs:]; w.Hubs > 0 {
-		for i, n := range w.nodes[:w.Nodes-w.Hubs] {
-			n.router.SetHub(w.hubs[i%w.Hubs].id)
+		for i, n := range w.nodes {
+			w.giveHubs(n, (i+w.Hubs-w.Nodes%w.Hubs)%w.Hubs) // A hub is its own.
 		}
+	}
+}
+
+// giveHubs has a node send to the group of its own hub.
+func (w *world) giveHubs(n *node, own int) {
+	var group []plumtree.Peer
+	for i, hub := range w.hubs {
+		if hub != n && i/w.HubsPerGroup == own/w.HubsPerGroup {
+			group = append(group, hub.id)
+		}
+	}
+	n.router.SetHubs(group...)
+	if hub := w.hubs[own]; w.HubsCarry && hub != n {
+		hub.router.ServeAsHub(true)
+		hub.users = append(hub.users, n)
 	}
 }
 
