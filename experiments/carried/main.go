@@ -76,6 +76,7 @@ func main() {
 	}
 	fmt.Printf("When the load ended, %d of %d had been answered as finalized: %.0f%%\n",
 		answered, sent, 100*float64(answered)/float64(sent))
+	printStarved(r)
 }
 
 func (s *span) print(from time.Duration, seconds float64) {
