@@ -1,6 +1,7 @@
 package load
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"encoding/binary"
@@ -186,6 +187,9 @@ func (s *source) draw(at time.Time) *payment {
 	}
 	binary.BigEndian.PutUint64(p.draft.Reference[:8], s.random.Uint64())
 	binary.BigEndian.PutUint64(p.draft.Reference[8:], s.random.Uint64())
+	if s.load.FullMemos {
+		p.draft.Memo = bytes.Repeat(p.draft.Reference[:], ledger.MemoBytesMax/len(p.draft.Reference))
+	}
 	p.Impatient = float64(binary.BigEndian.Uint16(p.draft.Reference[14:])) < *s.load.ImpatientShare*(1<<16)
 	return p
 }

@@ -44,6 +44,7 @@
 //	from, until             by default start and run_until
 //	payer_skew, payee_skew  Zipf exponents
 //	lifetime                from signing to expiry, by default "2m"
+//	full_memos              each transfer has the longest memo, and so twice the bytes
 //	retry_share             also sent to other nodes: at once, within 12 s, and after expiry
 //	conflict_share          two transfers, to two nodes, from a payer who can afford one
 //	invalid_share           badly signed, for another chain, expired, overflowing or truncated

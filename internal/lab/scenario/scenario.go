@@ -79,6 +79,7 @@ type Load struct {
 	PaysSuggested  bool     `toml:"pays_suggested"`
 	BundleShare    float64  `toml:"bundle_share"`
 	GrantShare     float64  `toml:"grant_share"`
+	FullMemos      bool     `toml:"full_memos"`
 	// Each of these four is 0 if it was left out.
 	Batch            int      `toml:"batch"`
 	NodesPerMerchant int      `toml:"nodes_per_merchant"`
