@@ -185,3 +185,43 @@ func TestAPeersFloodAtAHigherFeeDoesNotThrottleTheSuggestedOne(t *testing.T) {
 		t.Error("at the flood's own fee nothing is refused")
 	}
 }
+
+// Three blocks' worth wait throughout, and one payer sends a tenth of all.
+func TestInALastingBacklogABusyPayerIsNotPassedForEver(t *testing.T) {
+	const busy, waitsBlocksMax = overloadedCarries / 10, 3 * oldestEvery
+	o := newOverloaded(t)
+	sentAt := map[ledger.Reference]int{}
+	relay := func(at, blocks int) {
+		for _, transfer := range slices.Concat(o.many(1, blocks*busy), o.payments(blocks*(overloadedCarries-busy), 1)) {
+			if sentAt[transfer.Reference] = at; o.admit(&item{id: o.id(transfer), transfer: transfer}) != nil {
+				t.Fatal("a peer was refused")
+			}
+		}
+	}
+	relay(0, 3)
+	for at := range 40 {
+		o.nowMs += 1000
+		o.nextBlock(overloadedCarries)
+		relay(at, 1)
+		for _, transfer := range o.All() {
+			if at-sentAt[transfer.Reference] > waitsBlocksMax {
+				t.Fatalf("a transfer that came before block %d still waits after block %d", sentAt[transfer.Reference], at)
+			}
+		}
+	}
+}
+
+func TestAnOverdueFloodLeavesMostOfEachBlockToOthers(t *testing.T) {
+	o := newOverloaded(t)
+	flood := o.fill(1, 20*overloadedCarries)
+	for range soonBlocks {
+		o.nextBlock(overloadedCarries)
+	}
+	o.mustSubmit(o.payments(overloadedCarries*7/10, 1)...)
+	o.nowMs += spreadAfterMs
+	o.nextBlock(overloadedCarries)
+	left := o.candidates()
+	if !slices.EqualFunc(left, flood[len(flood)-len(left):], func(a, b ledger.Transfer) bool { return a.Reference == b.Reference }) {
+		t.Error("what the block left is not the end of the flood, in its order")
+	}
+}

@@ -7,8 +7,8 @@
 //   - Judged in batches, side by side. The ledger is read and signatures are verified outside the lock (admit.go, relayed.go).
 //   - A bundle counts as its weight in transfers, and ranks by its fee for each unit of that.
 //   - A higher fee goes first, if the payer's balance backs it (fees.go). Among equal fees blocks are
-//     filled a transfer from each payer in turn, so a backlog delays only the payers who caused it.
-//     But for its first second here most come after the older ones, which other nodes have too (list.go).
+//     filled a transfer from each payer in turn, so a backlog mostly delays the payers who caused it.
+//     A share goes by age, so that none of theirs waits for ever (order.go). For its first second here most come after the older ones, which other nodes have too (list.go).
 //   - Bounded, and fair only when it must be. One payer may fill the whole pool while nobody else
 //     wants the room. When it is full, room is taken from the lowest fee, and there from the payer
 //     who holds most: for twice that fee, or for a payer who holds less.

@@ -2,6 +2,8 @@ package mempool
 
 import (
 	"iter"
+	"math"
+	"slices"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
@@ -50,17 +52,64 @@ func (q *queues) victim(it *item) slot {
 	return q.passedOverVictim(it.bucket)
 }
 
+// Turns alone would starve a busy payer. While more payers wait than a block holds it gets less than a place in each,
+// however long its transfers have waited, and each newcomer goes ahead of all but one of them. So one place in
+// oldestEvery goes to the oldest of those that have missed [soonBlocks]. None then waits more than that many times as long as
+// in a single queue, and one payer's flood still leaves the other places to the rest.
+const oldestEvery = 4
+
 // inTurn yields the highest bucket first. Of each it yields every payer's oldest entry, then every
-// payer's second, and so on. Last it does the same for the payers who are doubted.
+// payer's second, and so on, with the overdue among them. Last it does the rounds of the payers who are doubted.
 func (q *queues) inTurn() iter.Seq2[slot, *entry] {
 	return func(yield func(slot, *entry) bool) {
 		for b := len(q.lines) - 1; b >= 0; b-- {
-			if q.lines[b].first != 0 && !q.inRounds(&q.lines[b], yield) {
+			if q.lines[b].first != 0 && !q.inRoundsAndByAge(&q.lines[b], yield) {
 				return
 			}
 		}
 		q.inRounds(&q.doubted, yield)
 	}
+}
+
+func (q *queues) inRoundsAndByAge(line *list, yield func(slot, *entry) bool) (more bool) {
+	overdue := q.overdueIn(line)
+	if len(overdue) == 0 {
+		return q.inRounds(line, yield)
+	}
+	yielded, count := make([]bool, q.entries.end()+1), 0
+	once := func(i slot) bool {
+		if yielded[i] {
+			return true
+		}
+		yielded[i], count = true, count+1
+		return yield(i, q.entries.at(i))
+	}
+	return q.inRounds(line, func(i slot, _ *entry) bool {
+		for ; count%oldestEvery == oldestEvery-1 && len(overdue) > 0; overdue = overdue[1:] {
+			if !once(overdue[0]) {
+				return false
+			}
+		}
+		return once(i)
+	})
+}
+
+// overdueIn lists the entries that have missed [soonBlocks], oldest first, and each lane's in its own order. It leaves out
+// a lane of one, which needs no help: the line is in the order in which lanes came or were last served.
+func (q *queues) overdueIn(line *list) []slot {
+	var byAge [][]slot
+	for p := line.first; p != 0; p = q.lanes.at(p).next {
+		entries, age := q.lanes.at(p).entries, math.MaxInt
+		for i := entries.first; i != 0 && entries.first != entries.last; i = q.entries.at(i).next {
+			if age = min(age, int(q.missed(q.entries.at(i)))); age < soonBlocks {
+				break
+			}
+			byAge = append(byAge, make([][]slot, max(age+1-len(byAge), 0))...)
+			byAge[age] = append(byAge[age], i)
+		}
+	}
+	slices.Reverse(byAge)
+	return slices.Concat(byAge...)
 }
 
 func (q *queues) inRounds(line *list, yield func(slot, *entry) bool) (more bool) {
