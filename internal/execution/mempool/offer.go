@@ -21,6 +21,8 @@ const (
 	crowdedCost = 16
 
 	offersPerInclusion = 4
+	// clearsWithinMs is a third of the time within which a payment is promised its outcome.
+	clearsWithinMs = 40_000
 )
 
 // A crowd of transfers that have waited long is one of three things, and no node can see what the others hold.
@@ -34,8 +36,9 @@ const (
 // is cheap too, so that no crowd hides another's lost transfer.
 //
 // After a long cut the third can be too large for any budget, and so it can after a blackout, since what peers had relayed was
-// only in memory. If its clients' transfers would expire at the pace of offers, the node hurries: it sends them whole, as when they first came,
-// as fast as they must go. That too must be earned, so it never outruns the blocks by much.
+// only in memory. If at the pace of offers they would expire, or wait long, the node hurries, and passes them on as fast as they must go.
+// It sends its clients' whole, as when they first came. Of what was relayed it only offers more, since many nodes may hold the same.
+// That too must be earned, so it never outruns the blocks by much.
 
 // A prospect is what may come of offering a transfer.
 type prospect uint8
@@ -99,15 +102,25 @@ func (p *Pool) Offers(shadowed bool) (own, relayed []wire.Hash) {
 	return nil, relayed
 }
 
-// paceFor is how many of its own the node must pass on each second, for all to have gone in half of the time that one has left.
-func (p *Pool) paceFor(c *charge, nowMs uint64) int {
-	leftMs := c.expiresAtMs - nowMs - relayLifeMinMs
-	return int(min(uint64(2*1000*p.kept.waiting)/max(leftMs, 1), uint64(p.kept.waiting), outboxMax))
+// A pace is how many of a crowd the node must pass on each second: as the last list showed, and the one before it.
+type pace struct{ needed, before int }
+
+// next begins a list, and returns how many it should have.
+func (p *pace) next(earned int) int {
+	*p = pace{before: p.needed}
+	return min(p.before, earned)
+}
+
+// note is told of one of the crowd that blocks have room for. All should have gone in half of the time that it has left, and
+// in [clearsWithinMs]. The pace does not fall as the crowd shrinks, or the last would take as long as all the others.
+func (p *pace) note(crowd int, expiresAtMs, nowMs uint64) {
+	withinMs := min((expiresAtMs-nowMs-relayLifeMinMs)/2, clearsWithinMs)
+	p.needed = min(max(p.needed, p.before, int(1000*uint64(crowd)/max(withinMs, 1))), crowd, outboxMax)
 }
 
 // earnOffers notes that a block has taken a transfer which had been offered.
 func (p *Pool) earnOffers() {
-	p.earnedOffers = min(p.earnedOffers+offersPerInclusion, offersPerInclusion*max(ownOffersMax, p.neededPace))
+	p.earnedOffers = min(p.earnedOffers+offersPerInclusion, offersPerInclusion*max(ownOffersMax, p.ownPace.needed, p.relayedPace.needed))
 }
 
 func (p *Pool) listOffers(shadowed bool) (own, relayed []wire.Hash, hurries bool) {
@@ -119,7 +132,7 @@ func (p *Pool) listOffers(shadowed bool) (own, relayed []wire.Hash, hurries bool
 	p.shadowed = shadowed
 	// All but one of the last blocks had room from here, so no one proposer decides.
 	roomFrom := slices.Sorted(slices.Values(p.roomFrom[:]))[soonBlocks-2]
-	nowMs, uptimeMs, stalled := p.config.Clock.NowMs(), p.uptimeMs(), p.throttle.Silence(p.uptime()) > stallAfter
+	nowMs, stalled := p.config.Clock.NowMs(), p.throttle.Silence(p.uptime()) > stallAfter
 	prospectOf := func(in bucket, expiresAtMs uint64) prospect {
 		switch {
 		case !worthRelaying(expiresAtMs, nowMs):
@@ -131,8 +144,8 @@ func (p *Pool) listOffers(shadowed bool) (own, relayed []wire.Hash, hurries bool
 		}
 		return hasRoom
 	}
-	left, pace := &budget{ownOffersMax, &p.earnedOffers}, min(p.neededPace, p.earnedOffers)
-	if p.neededPace, hurries = 0, !shadowed && pace > ownOffersMax; hurries {
+	left, pace := &budget{ownOffersMax, &p.earnedOffers}, p.ownPace.next(p.earnedOffers)
+	if hurries = !shadowed && pace > ownOffersMax; hurries {
 		left.units = pace
 	} else if shadowed {
 		left.units *= 2
@@ -144,20 +157,35 @@ func (p *Pool) listOffers(shadowed bool) (own, relayed []wire.Hash, hurries bool
 		}
 		hope := prospectOf(c.bucket, c.expiresAtMs)
 		if hope == hasRoom {
-			p.neededPace = max(p.neededPace, p.paceFor(c, nowMs))
+			p.ownPace.note(p.kept.waiting, c.expiresAtMs, nowMs)
 		}
 		return hope
 	})
 	if hurries {
 		p.earnedOffers = earned - len(own) // A payer's first is not free.
 	}
-	entries := &p.waiting.entries
-	left.units = relayedOffersMax
-	for looks := min(entries.end(), ledger.TransfersMax); looks > 0 && (shadowed || len(own)+len(relayed) < ownOffersMax); looks-- {
+	countMax := ownOffersMax - len(own)
+	if shadowed {
+		countMax = relayedOffersMax
+	}
+	return own, p.listRelayed(countMax, prospectOf), hurries
+}
+
+// listRelayed lists no more than countMax, unless it must hurry.
+func (p *Pool) listRelayed(countMax int, prospectOf func(bucket, uint64) prospect) (relayed []wire.Hash) {
+	entries, left := &p.waiting.entries, &budget{relayedOffersMax, &p.earnedOffers}
+	nowMs, uptimeMs, crowd := p.config.Clock.NowMs(), p.uptimeMs(), max(p.backlog()-p.kept.waiting, 0)
+	if pace := p.relayedPace.next(p.earnedOffers); pace > relayedOffersMax {
+		left.units, countMax = pace, pace
+	}
+	for looks := min(entries.end(), ledger.TransfersMax); looks > 0 && len(relayed) < countMax; looks-- {
 		i := p.offered%entries.end() + 1
 		if entries.holds(i) && entries.at(i).offerAt <= tenthsOf(uptimeMs) {
 			e := entries.at(i)
 			if hope := prospectOf(p.waiting.lanes.at(e.lane).bucket, e.expiresAtMs); hope != useless && !p.keeps(e.id) {
+				if hope == hasRoom {
+					p.relayedPace.note(crowd, e.expiresAtMs, nowMs)
+				}
 				if !left.pay(hope, false) {
 					break
 				}
@@ -168,7 +196,7 @@ func (p *Pool) listOffers(shadowed bool) (own, relayed []wire.Hash, hurries bool
 		}
 		p.offered = i
 	}
-	return own, relayed, hurries
+	return relayed
 }
 
 // Wanted returns a transfer that a peer has asked for. One that a block here has taken is offered again in a second: the

@@ -3,13 +3,11 @@ package mempool
 import (
 	"cmp"
 	"encoding/binary"
-	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -348,16 +346,25 @@ func TestAVastBacklogThatARunningNodeTookInACutIsPaidBeforeItExpires(t *testing.
 	}
 }
 
-func TestKnownIssueAVastBacklogThatOnlyASecondHolderHasExpires(t *testing.T) {
+func TestAVastBacklogThatOnlyASecondHolderHasIsPaidBeforeItExpires(t *testing.T) {
 	const count, lifeSeconds = 60_000, 60
 	h := newHolder(t)
 	backlog := h.hold("a neighbour's", 1, count, 1)
 	h.nowMs, h.relays = backlog[0].ExpiresAtMs-1000*lifeSeconds, true
-	var symptom error
-	if h.play(lifeSeconds); h.Len() > 0 {
-		symptom = fmt.Errorf("%d of %d are in no block at their expiry", h.Len(), count)
+	if h.play(lifeSeconds); h.Len() > 0 || h.sentWhole > 0 {
+		t.Errorf("%d of %d are in no block at their expiry, and %d were sent whole", h.Len(), count, h.sentWhole)
 	}
-	knownissue.Shows(t, symptom)
+}
+
+func TestAVastBacklogAtOneNodeIsSoonPaidHoweverLongItMayLive(t *testing.T) {
+	for _, how := range []string{"a client's", "a neighbour's"} {
+		h := newHolder(t)
+		h.hold(how, 1, 90_000, 1)
+		h.relays = true
+		if h.play(75); h.Len() > 0 {
+			t.Errorf("%s: %d still wait", how, h.Len())
+		}
+	}
 }
 
 func TestARestartedNodeSendsItsBacklogWholeOnlyIfThatIsNeededAndHelps(t *testing.T) {

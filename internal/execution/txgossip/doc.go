@@ -35,7 +35,7 @@
 //   - Origins and hops are not signed. Peers that lie about them cannot stop a transfer, but can make it come by pull, and can bring back the
 //     copies of a flood (journal/transfer-relay.md). The first 3 s or so of a new origin's transfers are flooded too.
 //   - An origin's number shows which transfers entered at the same node, until that node restarts.
-//   - What a node alone holds after a cut leaves it at 1,024 transfers a second, unless its clients' would then expire, and at one a block
+//   - What a node alone holds after a cut leaves it at 1,024 transfers a second, unless they would then expire or wait over 40 s, and at one a block
 //     if each pays the next one's fee.
 //   - That a peer holds a transfer is that peer's word.
 package txgossip
