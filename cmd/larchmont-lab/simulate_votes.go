@@ -34,6 +34,8 @@ func simulateVotesCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.BoolVar(&config.Policy.Lanes, "lanes", config.Policy.Lanes, "have group aggregators exchange their sums")
 	flags.BoolVar(&config.Policy.Downlinks, "downlinks", config.Policy.Downlinks, "have group aggregators carry blocks and certificates")
+	flags.IntVar(&config.Policy.Rows, "rows", config.Policy.Rows, "tellers' sums that make a certificate, or 0 for no tellers")
+	flags.IntVar(&config.Policy.Tellers, "tellers", config.Policy.Tellers, "tellers in each row")
 	flags.IntVar(&config.BlockBytes, "block-bytes", 0, "pass blocks of this size from node to node (default: they take 300 to 800 ms)")
 	flags.IntVar(&config.UplinkMbit, "uplink-mbit", 0, "what each node can send in a second (default no limit)")
 	flags.IntVar(&config.StarvedPercent, "starved", 0, "percent of nodes that wait for the processor whenever they wake")

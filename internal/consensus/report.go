@@ -164,6 +164,10 @@ func (n *node) registerMetrics() {
 			return 0
 		})
 	}
+	counter := func(name, help string, value func() uint64) {
+		n.metrics.MustRegister(prometheus.NewCounterFunc(
+			prometheus.CounterOpts{Name: "larchmont_beacon_" + name, Help: help}, func() float64 { return float64(value()) }))
+	}
 	view := n.driver.View
 	gauge("slot", "The slot, by this node's clock.", func() float64 { return float64(n.slots.SlotAt(n.Clock.NowMs())) })
 	gauge("head_slot", "The slot of the head block.", func() float64 { return float64(view().Head.Slot) })
@@ -173,6 +177,8 @@ func (n *node) registerMetrics() {
 	gauge("online_stake_ratio", "The share of stake that has voted lately.", func() float64 {
 		return float64(n.collector.Status().OnlineStake) / float64(view().Verifier.Newest().Total())
 	})
+	counter("certificates_total", "Certificates taken in from the routing of votes.", func() uint64 { return n.collector.Status().Certificates })
+	counter("shortcuts_total", "Those that were added up from tellers' sums.", func() uint64 { return n.collector.Status().Shortcuts })
 	flag("syncing", "1 while the head is not served.", func() bool { return !view().Syncing.IsZero() })
 	flag("halted", "1 if the network is bound to a block or rules that this node refuses.", func() bool { return view().Syncing.Cause == readiness.Halted })
 	flag("clock_fault", "1 while a wrong clock stops signing and serving.", func() bool { return view().Syncing.Cause == readiness.Clock })

@@ -84,6 +84,8 @@ type Status struct {
 	// BlockTargets are the hosts that count on this node, as their group's aggregator, for new blocks.
 	BlockTargets []p2p.PeerID
 	Hubs         Hubs
+	// Certificates is how many the node has taken in, and Shortcuts how many of those it added up from tellers' sums.
+	Certificates, Shortcuts uint64
 	// StalledVotes is from [route.Router.StalledVotes]. The caller must not change it.
 	StalledVotes map[wire.Hash]beacon.Bitmap
 
@@ -95,6 +97,7 @@ type Collector struct {
 	config  Config
 	log     *slog.Logger
 	votes   *p2p.Stream
+	tellers *p2p.Stream
 	hubs    *p2p.Stream
 	records *records
 
@@ -145,13 +148,17 @@ func New(config Config) (*Collector, error) {
 	c.status.Store(&Status{})
 	c.heardAt.Store(new(time.Now()))
 	c.records = newRecords(c)
-	c.votes = config.Host.Stream(p2p.StreamConfig{
-		Name: "votes/1", MessageBytesMax: route.MessageBytesMax, QueueBytesMax: 4 * route.MessageBytesMax,
-		PerSecond: votesPerSlot * 1000 / float64(config.Slots.SlotMs), Burst: votesBurst,
-		Handle: c.receive,
-	})
+	c.votes, c.tellers = c.newStream("votes/1"), c.newStream("tellers/1")
 	c.hubs = config.Host.Stream(p2p.StreamConfig{Name: hubStream, MessageBytesMax: addressBytesMax, PerSecond: 2, Burst: 24, Handle: c.receiveHub})
 	return c, nil
+}
+
+func (c *Collector) newStream(name string) *p2p.Stream {
+	return c.config.Host.Stream(p2p.StreamConfig{
+		Name: name, MessageBytesMax: route.MessageBytesMax, QueueBytesMax: 4 * route.MessageBytesMax,
+		PerSecond: votesPerSlot * 1000 / float64(c.config.Slots.SlotMs), Burst: votesBurst,
+		Handle: c.receive,
+	})
 }
 
 // SetPosition gives the node's position and the set of its era. Nothing is collected before the first

@@ -23,6 +23,8 @@ type loop struct {
 	// protected releases each connection that is being kept.
 	protected map[p2p.PeerID]func()
 	book      hubBook
+
+	certificates, shortcuts uint64
 }
 
 func (l *loop) run(ctx context.Context) error {
@@ -105,14 +107,21 @@ func (l *loop) tick() {
 	status := Status{
 		SignalledStake: l.listing.signalled, signal: l.listing.signal, Hosts: len(l.listing.hosts),
 		Width: l.router.Width(), Aggregators: l.router.OnDuty(), Hubs: l.tendHubs(), StalledVotes: l.router.StalledVotes(),
+		Certificates: l.certificates, Shortcuts: l.shortcuts,
 	}
-	for _, peer := range l.router.BlockTargets() {
-		status.BlockTargets = append(status.BlockTargets, p2p.PeerID(peer))
-	}
+	l.config.Host.SpareCopies(peerIDs(l.router.OnlyForSums()))
+	status.BlockTargets = peerIDs(l.router.BlockTargets())
 	status.Online, status.OnlineStake = l.router.Online()
 	if last := l.status.Swap(&status); status.Width > last.Width {
 		l.log.Info("our votes are reaching no certificate; sending them to more aggregators", "width", status.Width)
 	}
+}
+
+func peerIDs(peers []route.Peer) (ids []p2p.PeerID) {
+	for _, peer := range peers {
+		ids = append(ids, p2p.PeerID(peer))
+	}
+	return ids
 }
 
 // keepConnected keeps connections to exactly these aggregators.
@@ -137,9 +146,15 @@ func (l *loop) act(out route.Output) {
 	for _, send := range out.Sends {
 		encoded := wire.MustMarshal(&send.Message)
 		for _, peer := range send.To {
-			l.votes.Send(p2p.PeerID(peer), encoded)
+			switch id := p2p.PeerID(peer); {
+			case !send.Message.Purpose.IsShortcut():
+				l.votes.Send(id, encoded)
+			case l.config.Host.Connected(id) && l.tellers.ListedBy(id): // It is worth no dial.
+				l.tellers.Send(id, encoded)
+			}
 		}
 	}
+	l.certificates, l.shortcuts = l.certificates+uint64(len(out.Aggregates)), l.shortcuts+uint64(out.Shortcuts)
 	for _, ban := range out.Bans {
 		l.config.Host.Ban(p2p.PeerID(ban.Peer), ban.Reason)
 	}

@@ -1,6 +1,7 @@
 package p2p
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -8,7 +9,22 @@ import (
 )
 
 // An audience is the hosts to which gossipsub has a stream open. It has at most one to each.
-type audience struct{ streams sync.Map }
+type audience struct {
+	streams sync.Map
+	spared  atomic.Pointer[[]PeerID] // Sorted.
+}
+
+// SpareCopies names the transient hosts that have no use for this host's gossip. An author sends to every other connection.
+func (h *Host) SpareCopies(ids []PeerID) {
+	h.audience.spared.Store(new(slices.Sorted(slices.Values(ids))))
+}
+
+func (a *audience) spares(id PeerID) (found bool) {
+	if spared := a.spared.Load(); spared != nil {
+		_, found = slices.BinarySearch(*spared, id)
+	}
+	return found
+}
 
 func (a *audience) add(stream network.Stream) network.Stream {
 	added := &audienceStream{Stream: stream, audience: a, writing: make(chan struct{}, 1)}

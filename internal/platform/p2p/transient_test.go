@@ -57,3 +57,13 @@ func TestTransientHostsCannotDrawManyCopiesOfACompactBlock(t *testing.T) {
 		t.Errorf("one subnet was sent %d copies", copies)
 	}
 }
+
+func TestASparedHostIsSentNoCopiesThoughWeChoseIt(t *testing.T) {
+	h, line := &Host{life: t.Context(), table: newTable("self", 2), protected: map[PeerID]int{"far": 1}}, new(pipe)
+	h.SpareCopies([]PeerID{"other", "far"})
+	stream := &gossipStream{Stream: line, host: newGossipHost(h)}
+	_, _ = stream.Write(make([]byte, 6<<10))
+	if _, _ = stream.Write(make([]byte, 100)); line.bytes.Len() != 100 {
+		t.Errorf("%d bytes were written", line.bytes.Len())
+	}
+}

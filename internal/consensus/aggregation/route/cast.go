@@ -66,6 +66,7 @@ func (r *Router) Cast(vote beacon.Vote) {
 	if !r.certified(vote.Statement) {
 		r.pending = append(r.pending[max(len(r.pending)-pendingMax+1, 0):], own)
 	}
+	r.sendToTellers(vote)
 	r.sendOwn(own)
 }
 
@@ -83,7 +84,7 @@ func (r *Router) Wanted() []Peer {
 	var wanted []Peer
 	switch {
 	case r.roster.byPeer[r.Self] == nil && !r.listens():
-		return r.informants()
+		return distinct(append(r.informants(), r.tellersToDial()...))
 	case r.everyoneAggregates():
 		wanted = r.allHosts()
 	default:
@@ -101,7 +102,7 @@ func (r *Router) Wanted() []Peer {
 				}
 			}
 		}
-		wanted = slices.Concat(wanted, r.partners, r.proposersToDial())
+		wanted = slices.Concat(wanted, r.partners, r.proposersToDial(), r.tellersToDial())
 	}
 	return slices.DeleteFunc(distinct(wanted), func(p Peer) bool { return p == r.Self })
 }
@@ -184,7 +185,11 @@ func (r *Router) terms(aheadSlots beacon.Slot) []ranking {
 	var terms []ranking
 	for term := first; term <= last; term++ {
 		if _, ranked := r.rankings[term]; !ranked {
-			r.rankings[term] = r.roster.rank(r.Checker.BeaconID, term, group)
+			rank := r.roster.rank(r.Checker.BeaconID, term, group)
+			for row := range r.Policy.Rows {
+				rank.tellers = append(rank.tellers, r.rowTellers(rank, row))
+			}
+			r.rankings[term] = rank
 		}
 		terms = append(terms, r.rankings[term])
 	}

@@ -74,7 +74,6 @@ func (r *Router) fresh(slot beacon.Slot) bool {
 // receivePartial takes a host's word for its signature until the sum matters. A
 // stranger has nothing to lose by lying, so its signature is checked at once.
 func (r *Router) receivePartial(from Peer, purpose Purpose, vote *beacon.Vote) error {
-	r.answerLateSender(from, vote.Statement)
 	sender := r.roster.byPeer[from]
 	key := tallyKey{statement: vote.Statement, purpose: purpose}
 	t := r.byKey[key]
@@ -193,17 +192,21 @@ func (r *Router) prune() {
 	}
 	r.pruneResults()
 	r.pruneVoters()
+	r.pruneSubscribers()
 }
 
 // advance acts on a tally that has just been sent something.
 func (r *Router) advance(t *tally) {
-	if t.purpose == ForGroup {
+	switch t.purpose {
+	case ForGroup:
 		r.scheduleGroup(t)
-		return
-	}
-	if needed, open := r.stakeNeeded(t.statement); open {
-		if sum := r.sum(t, needed); sum != nil {
-			r.acceptResult(r.Self, *sum.checked)
+	case ForTeller:
+		r.maybeTell(t)
+	default:
+		if needed, open := r.stakeNeeded(t.statement); open {
+			if sum := r.sum(t, needed); sum != nil {
+				r.acceptResult(r.Self, *sum.checked, t.purpose == RowSum)
+			}
 		}
 	}
 }
@@ -229,7 +232,7 @@ func (r *Router) unblock() {
 		if t.purpose == ForGroup {
 			needed = r.groupStake()/3 + 1 // Less than that is not passed on.
 		}
-		if !open || t.claimedStake < needed || r.since(t.changedMs) < r.Clock.SlotMs/8 && r.since(t.openedMs) < r.Clock.SlotMs/2 {
+		if !open || t.purpose.IsShortcut() || t.claimedStake < needed || r.since(t.changedMs) < r.Clock.SlotMs/8 && r.since(t.openedMs) < r.Clock.SlotMs/2 {
 			continue
 		}
 		before := len(t.partials)

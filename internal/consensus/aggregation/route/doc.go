@@ -39,6 +39,11 @@
 // A certificate leaves as soon as it has two thirds, so it cannot show who else is online. Once a slot a final aggregator therefore
 // gossips a later and fuller sum, the participation sample.
 //
+// # Tellers
+//
+// Beside all that runs a shortcut of two hops. The groups make up four rows, and a host also sends its share to its row's eight tellers.
+// Every node subscribes to one teller in each row, and adds up their four sums. If one is missing, it waits a hop for the certificate.
+//
 // # Downlinks
 //
 // Among thousands of nodes gossip takes four hops, so group aggregators carry three things in two. Gossip goes on behind them.
@@ -59,7 +64,8 @@
 //   - Whoever captures every chosen and spare aggregator delays finality by 12 to 15 s, and by a few more each time that senders
 //     narrow their routes again. So do validators that keep giving different records to different groups.
 //   - A host is not counted until its record has reached its group's aggregators.
+//   - A teller has some 750 connections. The shortcut needs every row to have two thirds of its stake online.
 //   - Aggregators are not paid, and a silent one is not punished.
 //
-// journal/vote-routing.md and journal/through-the-aggregators.md have the measurements.
+// journal/vote-routing.md, journal/through-the-aggregators.md and journal/tellers.md have the measurements.
 package route

@@ -98,7 +98,7 @@ func TestACertificateIsGossipedThinlyOnlyIfAnAggregatorBroughtIt(t *testing.T) {
 
 func TestANodeWithASilentInformantAsksItsNeighboursAndThenDrawsAnother(t *testing.T) {
 	b, _ := newLargeBench(t)
-	b.Self = "no host"
+	b.Self, b.Policy.Rows = "no host", 0
 	b.Announce(b.certificate(here).Votes[0])
 	first := b.Wanted()
 	if b.pass(1); len(first) != 1 || !slices.Equal(receivers(b.Take(), Listen), first) {

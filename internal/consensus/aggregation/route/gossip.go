@@ -148,27 +148,32 @@ func (r *Router) receiveResult(from Peer, vote *beacon.Vote) error {
 	if err != nil {
 		return err
 	}
-	r.acceptResult(from, checked)
+	r.acceptResult(from, checked, false)
 	return nil
 }
 
-func (r *Router) acceptResult(from Peer, checked beacon.CheckedVote) {
+func (r *Router) acceptResult(from Peer, checked beacon.CheckedVote, shortcut bool) {
 	vote := checked.Vote()
 	r.noteResult(vote)
-	r.judgeInformant(from)
+	r.judgeTellers(vote.Statement, shortcut)
+	if shortcut {
+		r.out.Shortcuts++
+	} else {
+		r.judgeInformant(from)
+	}
 	r.out.Aggregates = append(r.out.Aggregates, checked)
 	// To a node that is behind, all of its era's certificates are news, and anyone can replay them. If it passed
 	// on thousands, its neighbours would ban it for flooding. That goes for those that it makes itself too, since
 	// a certificate can be replayed as a partial.
 	if r.fresh(vote.Statement.Slot) || r.mayAnnounce() {
-		r.passOn(from, vote)
+		r.passOn(from, vote, shortcut)
 	}
 	if !r.everyoneAggregates() {
 		r.answerSenders(from, vote)
 	}
 }
 
-func (r *Router) passOn(from Peer, vote beacon.Vote) {
+func (r *Router) passOn(from Peer, vote beacon.Vote, shortcut bool) {
 	amongFew := r.everyoneAggregates() && vote.Statement.Kind != beacon.Here
 	fromFinal := amongFew && r.frugal && slices.Contains(r.aggregators(ForFinal), from)
 	switch message := single(Result, vote); {
@@ -178,7 +183,7 @@ func (r *Router) passOn(from Peer, vote beacon.Vote) {
 		r.gossip(from, frugalFanout, message)
 	case amongFew && from == r.Self:
 		r.gossipOwn(message)
-	case r.cameDown(from, vote.Statement):
+	case shortcut && r.width == 0 || r.cameDown(from, vote.Statement):
 		r.gossipThinly(message)
 	default:
 		r.gossip(from, r.Policy.Fanout, message)

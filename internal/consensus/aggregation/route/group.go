@@ -50,12 +50,16 @@ func (r *Router) scheduleGroup(t *tally) {
 // holdsItsPart reports whether a tally holds its group's part of a quorum, and a twentieth to spare.
 // Once nearly every group has sent that much there is a certificate, so this is the one sum that must not wait.
 func (r *Router) holdsItsPart(t *tally) bool {
+	return t.claimedStake > r.partOfQuorum(r.groupStake(), 1.05)
+}
+
+// partOfQuorum returns what some hosts' stake owes to a quorum, times a margin.
+func (r *Router) partOfQuorum(stake ledger.Amount, margin float64) ledger.Amount {
 	var located ledger.Amount
-	for _, stake := range r.roster.groupStake {
-		located += stake
+	for _, ofGroup := range r.roster.groupStake {
+		located += ofGroup
 	}
-	part := ledger.Amount(1.05 * float64(r.groupStake()) * min(float64(r.committee().Quorum())/float64(located), 1))
-	return t.claimedStake > part
+	return ledger.Amount(margin * float64(stake) * min(float64(r.committee().Quorum())/float64(located), 1))
 }
 
 func (t *tally) schedule(byMs uint64) {

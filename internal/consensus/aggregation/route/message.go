@@ -32,9 +32,18 @@ const (
 	Ask
 	// Shares are hosts' shares of one statement, in answer to an Offer or an Ask.
 	Shares
+	// ForTeller is a share, to be added to its row's and sent to the teller's subscribers.
+	ForTeller
+	// RowSum is a teller's sum, which its subscribers add to the other rows'.
+	RowSum
+	// Subscribe asks a teller for its sums.
+	Subscribe
 )
 
-// Message is what routers send each other. [Shares] has up to 64 votes, an [Offence] two, a [Listen]
+// IsShortcut reports whether a purpose is one of the tellers'. Those need a protocol of their own, since older nodes ban their sender.
+func (p Purpose) IsShortcut() bool { return p >= ForTeller }
+
+// Message is what routers send each other. [Shares] has up to 64 votes, an [Offence] two, a [Listen] or [Subscribe]
 // none, and any other has one.
 type Message struct {
 	Purpose Purpose
@@ -50,12 +59,12 @@ func (m *Message) checkShape() error {
 	switch m.Purpose {
 	case Offence:
 		votes = 2
-	case Listen:
+	case Listen, Subscribe:
 		votes = 0
 	case Shares:
 		votes = max(len(m.Votes), 1)
 	}
-	if m.Purpose < ForFinal || m.Purpose > Shares || len(m.Votes) != votes {
+	if m.Purpose < ForFinal || m.Purpose > Subscribe || len(m.Votes) != votes {
 		return fmt.Errorf("no vote message has purpose %d and %d votes", m.Purpose, len(m.Votes))
 	}
 	return nil
@@ -83,6 +92,8 @@ type Output struct {
 	Sends []Send
 	// Aggregates are certificates, and here votes by more than 1/3, each the first of its statement.
 	Aggregates []beacon.CheckedVote
+	// Shortcuts is how many of those were added up from tellers' sums.
+	Shortcuts int
 	// Samples show who has voted, the slow included.
 	Samples []beacon.CheckedVote
 	// Evidence convicts someone whom this router has not reported in this era.

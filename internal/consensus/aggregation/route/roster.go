@@ -37,6 +37,7 @@ type Roster struct {
 type host struct {
 	peer    Peer
 	members beacon.Bitmap
+	stake   ledger.Amount
 	group   int
 }
 
@@ -52,10 +53,10 @@ func NewRoster(committee *beacon.Committee, salts []wire.Hash, hosts []Host) *Ro
 		if members.Count() == 0 {
 			continue
 		}
-		h := &host{peer: given.Peer, members: members, group: int(given.Keys[0][bls.PublicKeySize-1]) % groupCount}
+		h := &host{peer: given.Peer, members: members, stake: committee.Stake(members), group: int(given.Keys[0][bls.PublicKeySize-1]) % groupCount}
 		r.hosts, r.byPeer[h.peer] = append(r.hosts, h), h
 		r.groups[h.group] = r.groups[h.group].Union(members)
-		r.groupStake[h.group] += committee.Stake(members)
+		r.groupStake[h.group] += h.stake
 		r.located += members.Count()
 		for i := range members.All() {
 			r.byMember[i] = h
@@ -89,9 +90,10 @@ func (r *Roster) expectedHosts() int {
 
 // ranking orders the candidates for aggregator in one term, best first.
 type ranking struct {
-	final  []Peer
-	groups [groupCount][]Peer
-	group  []Peer // Our own, among those.
+	final   []Peer
+	groups  [groupCount][]Peer
+	group   []Peer   // Our own, among those.
+	tellers [][]Peer // By row.
 }
 
 func (r *Roster) rank(beaconID beacon.ID, term uint64, ours int) ranking {

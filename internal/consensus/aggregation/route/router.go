@@ -29,6 +29,8 @@ type Policy struct {
 	Lanes bool
 	// Downlinks has group aggregators carry blocks to their groups, and certificates to every node. See downlink.go.
 	Downlinks bool
+	// Rows is how many sums make a certificate by the shortcut in teller.go, which zero turns off. Each row has so many Tellers.
+	Rows, Tellers int
 	// Fanout is the neighbours to which a node passes gossip.
 	Fanout int
 }
@@ -37,7 +39,7 @@ type Policy struct {
 func DefaultPolicy() Policy {
 	return Policy{
 		EveryoneHostsMax: 32, OneLevelHostsMax: 256, FinalAggregators: 4, GroupAggregators: 3, GroupGapMs: 80,
-		Lanes: true, Downlinks: true, Fanout: 16,
+		Lanes: true, Downlinks: true, Rows: 4, Tellers: 8, Fanout: 16,
 	}
 }
 
@@ -76,6 +78,8 @@ type Router struct {
 	listening
 	downlinks
 	exchanging
+	telling
+	subscriptions []subscription // By row.
 }
 
 // New returns a router at round 0 of the roster's era, with no peers.
@@ -87,6 +91,11 @@ func New(config Config, roster *Roster, nowMs uint64) *Router {
 		connected: map[Peer]bool{config.Self: true},
 		listening: listening{listeners: make(map[Peer]beacon.Slot), lot: config.Seed},
 		downlinks: downlinks{voters: make(map[Peer]beacon.Slot)},
+		telling:   telling{subscribers: make(map[Peer]beacon.Slot)},
+	}
+	lots := rand.New(rand.NewPCG(config.Seed, 1))
+	for range config.Policy.Rows {
+		r.subscriptions = append(r.subscriptions, subscription{lot: uint64(lots.Uint32())})
 	}
 	r.SetRoster(roster)
 	return r
@@ -102,6 +111,7 @@ func (r *Router) Tick() {
 	r.takeSample()
 	r.maybeWiden()
 	r.keepListening()
+	r.keepSubscribing()
 	r.unblock()
 	r.exchange()
 }
@@ -116,7 +126,7 @@ func (r *Router) Take() Output {
 // SetRoster takes in newly found hosts, or a new era, which ends all business of the last.
 func (r *Router) SetRoster(roster *Roster) {
 	previous := r.roster
-	r.roster, r.rankings = roster, nil
+	r.roster, r.rankings, r.audience = roster, nil, nil
 	if previous == nil || previous.committee.Hash() != roster.committee.Hash() {
 		r.round, r.pending = 0, nil
 		r.lastEra = r.endEra(previous)
@@ -158,9 +168,14 @@ func (r *Router) receive(from Peer, message Message) error {
 	if r.floods(from, message.Purpose) {
 		return errFlooding
 	}
-	if message.Purpose == Listen {
+	switch message.Purpose {
+	case Listen:
 		r.receiveListen(from)
 		return nil
+	case Subscribe:
+		r.receiveSubscribe(from)
+		return nil
+	default:
 	}
 	vote := &message.Votes[0]
 	if vote.Statement.Position.Era != r.committee().Era {
@@ -181,9 +196,19 @@ func (r *Router) receive(from Peer, message Message) error {
 		return nil
 	case Shares:
 		return r.receiveShares(from, message.Votes)
+	case ForTeller, RowSum:
+		return r.receiveShortcut(from, message.Purpose, vote)
 	default:
+		r.answerLateSender(from, vote.Statement)
 		return r.receivePartial(from, message.Purpose, vote)
 	}
+}
+
+func (r *Router) receiveShortcut(from Peer, purpose Purpose, vote *beacon.Vote) error {
+	if purpose == ForTeller && r.wantsToTell(from, vote) || purpose == RowSum && r.wantsRowSum(from, vote) {
+		return r.receivePartial(from, purpose, vote)
+	}
+	return nil
 }
 
 // floods counts a message against its sender. Evidence, and a host's partials and exchanges, are

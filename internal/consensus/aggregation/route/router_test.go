@@ -418,7 +418,7 @@ func TestTheParticipationSampleCountsVotesThatCameAfterTheQuorum(t *testing.T) {
 
 func FuzzReceive(f *testing.F) {
 	b := newBench(f, 3, DefaultPolicy())
-	for purpose := ForFinal; purpose < Offence; purpose++ {
+	for _, purpose := range []Purpose{ForFinal, ForGroup, Result, Participation, ForTeller, RowSum} {
 		f.Add(wire.MustMarshal(new(single(purpose, b.sign(notarize, 1, 2)))))
 	}
 	f.Add(wire.MustMarshal(&Message{Purpose: Offence, Votes: []beacon.Vote{b.sign(finalize, 1), b.sign(statement(beacon.Finalize, 0, 2), 1)}}))

@@ -29,7 +29,7 @@ type source struct {
 
 type tallyKey struct {
 	statement beacon.Statement
-	purpose   Purpose // ForFinal, ForGroup or Shares.
+	purpose   Purpose // ForFinal, ForGroup, Shares, ForTeller or RowSum.
 }
 
 // tally holds what an aggregator has been sent for one statement. No partial
@@ -50,7 +50,7 @@ type tally struct {
 	// sentUp is the aggregate that a group aggregator last passed on, and dueMs when it next will, or zero.
 	sentUp *partial
 	dueMs  uint64
-	enough bool // It has come to hold its group's part of a quorum.
+	enough bool // It has come to hold its group's or row's part of a quorum.
 }
 
 // put adds a partial, in place of any earlier one from its source.

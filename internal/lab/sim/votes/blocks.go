@@ -39,12 +39,14 @@ func (w *world) nextProposer() *node {
 	return next
 }
 
-// publish sends a block over all of the proposer's connections, in any order.
+// publish sends a block over all of the proposer's connections, in any order, but those that are only for sums.
 func (n *node) publish(round int) {
 	var to []route.Peer
+	spared := n.router.OnlyForSums()
 	for _, i := range n.world.random.Perm(n.world.Nodes) {
 		other := n.world.nodes[i]
-		if slices.Contains(n.neighbours, other.peer) || slices.Contains(n.dialled, other.peer) || slices.Contains(other.dialled, n.peer) {
+		linked := slices.Contains(n.dialled, other.peer) || slices.Contains(other.dialled, n.peer)
+		if slices.Contains(n.neighbours, other.peer) || linked && !slices.Contains(spared, other.peer) {
 			to = append(to, other.peer)
 		}
 	}

@@ -79,6 +79,8 @@ func (c Config) check() error {
 		return fmt.Errorf("the rest can be %s, %s, %s or %s, not %q", Dead, Lying, Captured, Jammed, c.Rest)
 	case c.Design != AsBuilt && c.Design != OneLevel && c.Design != TwoLevels && c.Design != Gossiped:
 		return fmt.Errorf("the designs are %s, %s, %s and %s, not %q", AsBuilt, OneLevel, TwoLevels, Gossiped, c.Design)
+	case c.Policy.Rows < 0 || c.Policy.Tellers < 0:
+		return errors.New("the numbers of rows and tellers cannot be negative")
 	case c.BlockBytes < 0 || c.UplinkMbit < 0:
 		return errors.New("a block's size and an uplink's rate cannot be negative")
 	case c.StarvedPercent < 0 || c.StarvedPercent > 100 || c.StarvedWait < 0:
@@ -97,6 +99,9 @@ func (c Config) policy() route.Policy {
 	case TwoLevels, Gossiped:
 		policy.EveryoneHostsMax, policy.OneLevelHostsMax = 0, 0
 	case AsBuilt:
+	}
+	if c.Design == Gossiped {
+		policy.Rows = 0
 	}
 	return policy
 }

@@ -94,7 +94,7 @@ func (n *node) send(peer route.Peer, message route.Message, receive func(to *nod
 	for _, vote := range message.Votes {
 		size += voteBytes + len(vote.Signers)
 	}
-	jammed := n.world.Rest == Jammed && (message.Purpose == route.ForFinal || message.Purpose == route.ForGroup)
+	jammed := n.world.Rest == Jammed && (message.Purpose == route.ForFinal || message.Purpose == route.ForGroup || message.Purpose == route.ForTeller)
 	n.transmit(to, size, to.honest() && !n.banned[peer] && !jammed, receive)
 }
 
