@@ -24,6 +24,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [the-wait-at-400-nodes](the-wait-at-400-nodes.md): where the time goes at scale, a stand-in for 3,200 nodes, and a link that did not help.
 - [peak-with-turns](peak-with-turns.md): lateness that added up, executing ahead, and a cut at the peak that took 90 s to heal.
 - [through-the-aggregators](through-the-aggregators.md): two hops for transfers, blocks and certificates, and every timer on their way.
+- [tellers](tellers.md): votes in two hops, where every node adds up four sums.
 - [lossy-links](lossy-links.md): pulls and backups that made lost packets worse, and the 11 s that are left.
 
 ## What happens when processors are full?
