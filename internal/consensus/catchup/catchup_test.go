@@ -18,6 +18,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/consensus/peers"
 	"github.com/larchmont-pay/larchmont/internal/consensus/store"
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
+	"github.com/larchmont-pay/larchmont/internal/platform/clock"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
@@ -32,6 +33,7 @@ type world struct {
 
 	boot   []*p2p.Host
 	expiry driver.TrustConfig
+	clock  clock.Clock // Of the syncers that join.
 }
 
 func newWorld(t *testing.T) *world {
@@ -119,7 +121,7 @@ func (w *world) joinAs(host p2p.Config, on *store.Store, trusted *catchup.Truste
 	c := &client{Driver: d, store: on, host: p2ptest.New(w, host), engine: consensustest.NewEngine(w.Settings, w.Terminal)}
 	feed := engineclient.New(engineclient.Config{Engine: c.engine, Store: on, Logger: log, OnResults: d.Executed,
 		Report: func() engineapi.Report { return engineapi.Report{} }}, w.Settings)
-	syncer := catchup.New(catchup.Config{Host: c.host, Store: on, Driver: d, Checker: w.Core.Checker, Slots: w.Core.Clock, Trusted: trusted, Logger: log})
+	syncer := catchup.New(catchup.Config{Host: c.host, Store: on, Driver: d, Checker: w.Core.Checker, Slots: w.Core.Clock, Clock: w.clock, Trusted: trusted, Logger: log})
 	c.syncer = syncer
 	p2ptest.Start(w, func(ctx context.Context) error {
 		return d.Run(ctx, driver.World{Collector: nowhere{}, Engine: feed, Fetch: syncer.Fetch, Offer: func(*beacon.Block) {}})

@@ -29,10 +29,14 @@ type Reading struct {
 // WallMs returns the time of day in Unix milliseconds.
 func (r Reading) WallMs() uint64 { return uint64(max(r.Wall.UnixMilli(), 0)) }
 
-// JumpSince returns how far the wall clock has been stepped since an earlier reading, if that is by more
-// than [Tolerance], and otherwise zero. A step back is negative.
+// StepSince returns how far the wall clock has been stepped since an earlier reading. A step back is negative.
+func (r Reading) StepSince(earlier Reading) time.Duration {
+	return r.Wall.Sub(earlier.Wall.Add(r.Mono.Sub(earlier.Mono)))
+}
+
+// JumpSince is [Reading.StepSince] if that is by more than [Tolerance], and otherwise zero.
 func (r Reading) JumpSince(earlier Reading) time.Duration {
-	step := r.Wall.Sub(earlier.Wall.Add(r.Mono.Sub(earlier.Mono)))
+	step := r.StepSince(earlier)
 	if step.Abs() <= Tolerance {
 		return 0
 	}
