@@ -260,11 +260,11 @@ func (r *Gossip) sender(id p2p.PeerID) *sender {
 func (r *Gossip) beat() {
 	behind, farBehind, lasts := r.behind(), r.farBehind(), r.beatLasts()
 	r.mu.Lock()
-	forwards, busy, prompt := r.router.Forwards(r.nowMs()), r.router.Busy(), time.Since(r.search.promptAt) < promptFor
+	forwards, busy := r.router.Forwards(r.nowMs()), r.router.Busy()
 	r.mu.Unlock()
 	if forwards {
 		// What comes between beats would only wait for the next, so it need not wake the process.
-		if (busy || lasts > beatEvery) && !behind && !prompt {
+		if (busy || lasts > beatEvery) && !behind {
 			r.config.Host.HoldReads(heldBeats * lasts)
 		}
 		r.Flush()

@@ -21,7 +21,7 @@ import (
 // nothing more until it has answered, so one that is slow or far away gets longer lists, and not more of them.
 //
 // Questions follow the beats, unless a client is waiting for the answer. They are then prompt: the pushes to that one peer go
-// at once, and neither node leaves its messages unread until a beat. A client that sends one transfer after another would
+// at once, and neither node leaves the other's messages unread until a beat. A client that sends one transfer after another would
 // otherwise get through fewer than ten a second, however near the nodes were.
 const (
 	// askAgainAfter is how long a question has before another peer is asked, and a search goes on for searchLasts.
@@ -48,8 +48,7 @@ type holderSearch struct {
 	unpushed, ready []wire.Hash
 	questions       map[wire.Hash]question // By marker.
 	lastHolder      p2p.PeerID
-	awaited         bool      // A client has begun to wait since the last round.
-	promptAt        time.Time // When a prompt question was last asked, here or by a peer.
+	awaited         bool // A client has begun to wait since the last round.
 
 	readied chan struct{}
 }
@@ -85,7 +84,7 @@ func (r *Gossip) takeFresh() (fresh []wire.Hash, prompt bool) {
 	defer r.mu.Unlock()
 	s := &r.search
 	if fresh, prompt, s.ready, s.awaited = s.ready, s.awaited, nil, false; prompt {
-		fresh, s.unpushed, s.promptAt = append(fresh, s.unpushed...), nil, time.Now()
+		fresh, s.unpushed = append(fresh, s.unpushed...), nil
 	}
 	maps.DeleteFunc(s.questions, func(_ wire.Hash, q question) bool { return time.Since(q.askedAt) > answerWithin })
 	return fresh, prompt
@@ -222,6 +221,7 @@ func (r *Gossip) askHolder(of p2p.PeerID, ids []wire.Hash, prompt bool) (answere
 		pushes := r.router.PushNow(r.nowMs(), plumtree.Peer(of))
 		r.mu.Unlock()
 		r.send(pushes)
+		r.config.Host.ReadPromptly(of, promptFor)
 		kind = promptMarker
 	}
 	for some := range slices.Chunk(ids, listedMax) {
@@ -245,16 +245,16 @@ func (r *Gossip) answerTo(from p2p.PeerID, ids []wire.Hash) []wire.Hash {
 	}
 	switch string(ids[len(ids)-1][:len(promptMarker)]) {
 	case promptMarker:
-		r.mu.Lock()
-		r.search.promptAt = time.Now()
-		r.mu.Unlock()
+		r.config.Host.ReadPromptly(from, promptFor)
 	case beatMarker:
 	default:
 		return r.claim(from, ids)
 	}
 	for pause := time.Duration(0); len(ids) > 1 && pause < beatEvery; pause = 4*pause + 2*time.Millisecond {
-		time.Sleep(pause)
-		r.Flush()
+		if time.Sleep(pause); pause > beatEvery/2 {
+			r.config.Host.ReadHeld() // Only now, since it reads every link, and the pushes have mostly been read with the question.
+		}
+		r.judgeArrivals()
 		ids = slices.DeleteFunc(ids, r.config.Pool.Needless)
 	}
 	return ids

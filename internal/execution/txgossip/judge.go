@@ -25,9 +25,14 @@ const (
 // Flush gives the pool what has arrived since the last beat, for a block that is about to be built or
 // filled. It returns when that is done, or is no longer worth waiting for. It sends nothing.
 func (r *Gossip) Flush() {
+	r.config.Host.ReadHeld()
+	r.judgeArrivals()
+}
+
+// judgeArrivals is [Gossip.Flush] for what has been read already.
+func (r *Gossip) judgeArrivals() {
 	late := time.NewTimer(r.beatLasts() / 2)
 	defer late.Stop()
-	r.config.Host.ReadHeld()
 	for range 2 { // On another core, the last message that was read may still have been on its way to the router.
 		r.mu.Lock()
 		r.judge(1)

@@ -1,6 +1,7 @@
 package p2p
 
 import (
+	"maps"
 	"runtime"
 	"sync"
 	"time"
@@ -23,6 +24,7 @@ type holder struct {
 	mu     sync.Mutex // Guards the fields below, and those of every hold.
 	hold   *hold      // Nil unless reads are held.
 	lapses *time.Timer
+	spared map[PeerID]time.Time // Their connections are not held until then.
 }
 
 // A hold is the time between two readings.
@@ -47,6 +49,18 @@ func (h *Host) HoldReads(longest time.Duration) {
 		h.holder.lapses = time.AfterFunc(longest, func() { h.holder.end(false) })
 	}
 	h.holder.lapses.Reset(longest)
+}
+
+// ReadPromptly leaves one host's connections out of the holds, from the next reading and for so long.
+func (h *Host) ReadPromptly(from PeerID, lasts time.Duration) {
+	h.holder.mu.Lock()
+	defer h.holder.mu.Unlock()
+	if h.holder.spared == nil {
+		h.holder.spared = map[PeerID]time.Time{}
+	}
+	now := time.Now()
+	maps.DeleteFunc(h.holder.spared, func(_ PeerID, until time.Time) bool { return now.After(until) })
+	h.holder.spared[from] = now.Add(lasts)
 }
 
 // ReadHeld hands what is being held to its handlers. What comes later is held again.
@@ -75,7 +89,7 @@ func (h *holder) end(renew bool) (allRead <-chan struct{}) {
 }
 
 // pass is called by a reader that has read all there is. It leaves its last hold, and may join the present one.
-func (h *holder) pass(last *hold, join bool) *hold {
+func (h *holder) pass(last *hold, from PeerID, join bool) *hold {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if last != nil {
@@ -83,7 +97,7 @@ func (h *holder) pass(last *hold, join bool) *hold {
 			close(last.allRead)
 		}
 	}
-	if !join || h.hold == nil {
+	if !join || h.hold == nil || time.Now().Before(h.spared[from]) {
 		return nil
 	}
 	h.hold.readers++

@@ -42,6 +42,9 @@ func (s *security) secure(
 	if err != nil {
 		return nil, err
 	}
+	if held, is := socket.(interface{ leadsTo(far PeerID) }); is {
+		held.leadsTo(secured.RemotePeer())
+	}
 	return &securedConn{SecureConn: secured, socket: socket}, nil
 }
 

@@ -23,6 +23,7 @@ type socket struct {
 	waits      atomic.Bool // The last read found nothing.
 
 	// The rest is for the connection's one reader.
+	far       PeerID // Empty during the handshake.
 	hold      *hold
 	muted     bool // The kernel does not report small arrivals.
 	readBytes int  // Since the socket was last found empty.
@@ -37,6 +38,8 @@ func newSocket(conn net.Conn, holder *holder) net.Conn {
 	}
 	return conn
 }
+
+func (s *socket) leadsTo(far PeerID) { s.far = far }
 
 func transfer(call, fd uintptr, p []byte) (int, syscall.Errno) {
 	for {
@@ -76,7 +79,7 @@ func (s *socket) joinHold(fd uintptr) bool {
 	if s.empties++; s.readBytes > 0 {
 		s.empties = 0
 	}
-	s.hold, s.readBytes = s.holder.pass(s.hold, s.empties < heldEmptyMax && s.readBytes < heldBytesLow), 0
+	s.hold, s.readBytes = s.holder.pass(s.hold, s.far, s.empties < heldEmptyMax && s.readBytes < heldBytesLow), 0
 	if held := s.hold != nil; held != s.muted {
 		lowWater := 1
 		if s.muted = held; held {

@@ -44,6 +44,16 @@ func TestHeldMessagesWaitUntilTheyAreReadOrTheHoldLapses(t *testing.T) {
 		eventually(t, "it is read on request", func() bool { receiver.ReadHeld(); return allHeard() })
 
 		eventually(t, "the connection is held again", func() bool { send(1); return isHeld() })
+		receiver.ReadPromptly(sender.ID(), time.Hour)
+		eventually(t, "it is spared", func() bool { receiver.ReadHeld(); return !isHeld() })
+		for range 3 {
+			send(1)
+			eventually(t, "a host that is spared is read at once", allHeard)
+		}
+
+		receiver.ReadPromptly(sender.ID(), 0)
+		receiver.ReadPromptly(receiver.ID(), time.Hour)
+		eventually(t, "it is held while another is spared", func() bool { send(1); return isHeld() })
 		receiver.HoldReads(time.Millisecond)
 		send(8 << 20)
 		send(1)
