@@ -120,6 +120,26 @@ func TestTheWaitForAHolderDelaysNoReceipt(t *testing.T) {
 	})
 }
 
+func TestALongPollSeeksAHolderOnlyIfItsReceiptIsLate(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n, answered := amongOthers(t), make(chan reply)
+		quick, _ := n.sign(nil)
+		go func() { answered <- n.post(quick, "?wait=8s") }()
+		time.Sleep(4 * time.Second)
+		n.finalize(n.propose())
+		(<-answered).wantStatus(http.StatusOK, "finalized finalized")
+		if time.Sleep(time.Minute); len(n.sought()) > 0 {
+			t.Error("peers were asked about a transfer whose caller had its receipt")
+		}
+
+		late, _ := n.sign(nil)
+		go func() { answered <- n.post(late, "?wait=8s") }()
+		time.Sleep(8*time.Second - holderWait + time.Millisecond)
+		n.Pool.NoteHeld(n.sought())
+		(<-answered).wantStatus(http.StatusAccepted, "pending")
+	})
+}
+
 func TestAClientWhoWaitsHasPeersAskedAgain(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		n := amongOthers(t)
