@@ -43,7 +43,7 @@ While a call waits for a holder it also watches finality, so a receipt comes no 
 One of an earlier release also seems to own to a transfer for which it has just asked a third node.
 
 A second holder offers 960 transfers a second, and never sends them whole, as their own node does when they would expire. Every node holds a real backlog, and none can tell that it is
-the only holder, so to let them all hurry could fill every link at the end of an overload. That needs a trial at scale, and we have not made one. It is a known issue.
+the only holder, so to let them all hurry could fill every link at the end of an overload. [It now offers more ids](bugs/pending-a-second-holders-vast-backlog.md), while blocks have room and take them.
 
 ## Wrong guesses
 

@@ -6,6 +6,11 @@
 
 **Cause.** A node hurries only its own clients' transfers. It offers 960 relayed ones a second.
 
-**Fix.** None yet. [The design](../a-second-holder.md#what-it-does-not-cover) says what stands in the way.
+**Fix.** One pace serves both kinds: the crowd should be gone in half of the life that it has left, and in 40 s. An own backlog with a long life had left at 1,024 a second too, and so could wait for minutes.
 
-**Test.** `TestKnownIssueAVastBacklogThatOnlyASecondHolderHasExpires`.
+Many nodes may hold the same relayed transfers, so those are never sent whole. Only more ids are offered, to two peers, and only if three of the last four blocks had room, the transfers have waited 20 s,
+and blocks take what was offered. At the end of an overload the first and the last of those seldom hold together, since blocks that have room take what every mempool has.
+
+**Tests.** `TestAVastBacklogThatOnlyASecondHolderHasIsPaidBeforeItExpires` left 10,182 of 60,000 unpaid. `TestAVastBacklogAtOneNodeIsSoonPaidHoweverLongItMayLive` left 22,523 of a client's 90,000 after 75 s, and 41,310 of a neighbour's. Now neither leaves any.
+
+**Cost.** While it hurries a holder sends 64 bytes for each transfer: 1.3 Mbit/s for a backlog of 100,000. It was not tried among thousands of holders.
