@@ -42,7 +42,7 @@ type Engine struct {
 	PeerAddress string
 	// Variant, unless nil, likewise gives [engineapi.Settings.Variant].
 	Variant func() string
-	// Scale is how many times the smallest machine this one is. Its blocks hold at most so many times 32,768 transfers.
+	// Scale is how many times the smallest machine this one is. Its blocks hold at most so many times 16,384 transfers.
 	Scale int
 	// Hurry, unless nil, is called when the node is slow to build a block, for which the whole network is waiting.
 	Hurry func()
@@ -376,10 +376,8 @@ func (e *Engine) GetPayload(ctx context.Context, request engineapi.PayloadReques
 	})
 }
 
-// room bounds the memory that blocks take. It must not bound what the network carries: the smallest machine is for
-// 10,000 transfers a second, and the consensus process gives a block room for as many as make a round last 3 s.
 func (e *Engine) room(request engineapi.PayloadRequest) int {
-	return min(cmp.Or(int(request.TransfersMax), math.MaxInt), 2*max(e.Scale, 1)*ledger.TransfersMax)
+	return min(cmp.Or(int(request.TransfersMax), math.MaxInt), max(e.Scale, 1)*ledger.TransfersMax)
 }
 
 // BuiltWithin reports whether the engine has lately been asked for a payload.
