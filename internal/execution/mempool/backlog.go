@@ -18,6 +18,9 @@ const (
 	lightPayerMax = 16
 	// A transfer is fresh for freshMs, and its signer's clock may be ahead by clockAheadMs.
 	freshMs, clockAheadMs = 3000, 1000
+	// From overdueMs it ranks as fresh again, unless its payer has one part in floodShare of the backlog.
+	overdueMs, floodShare = 40_000, 8
+	minuteMs              = 60_000
 )
 
 // scaled is for the limits that are set for the smallest machine.
@@ -83,14 +86,18 @@ func (p *Pool) refuses(t *ledger.Transfer, in bucket) bool {
 }
 
 func (p *Pool) rank(t *ledger.Transfer, in bucket) throttle.Rank {
+	held, nowMs := p.waiting.held(t.Payer).count, p.config.Clock.NowMs()
+	floods := floodShare*held >= p.backlog() || p.waiting.clogged()
 	switch {
 	case p.outbids(in) && in.leastFee()/4 >= p.SuggestedFee():
 		return throttle.OutbidsAll
 	case p.outbids(in):
 		return throttle.Outbids
-	case p.waiting.held(t.Payer).count >= lightPayerMax:
+	case looksOverdue(t.ExpiresAtMs, nowMs) && !floods:
+		return throttle.Fresh
+	case held >= lightPayerMax:
 		return throttle.HeavyPayer
-	case looksFresh(t.ExpiresAtMs, p.config.Clock.NowMs()):
+	case looksFresh(t.ExpiresAtMs, nowMs):
 		return throttle.Fresh
 	}
 	return throttle.Retried
@@ -99,9 +106,14 @@ func (p *Pool) rank(t *ledger.Transfer, in bucket) throttle.Rank {
 // looksFresh guesses whether a transfer has just been signed. Those go first, since a customer may be waiting at a till.
 // Otherwise, after an overload, new payments would draw lots with all that it left with their senders.
 //
-// A transfer has no date but its expiry, and signers count lifetimes in whole minutes. Any other transfer looks fresh for a
-// few seconds of each minute, and so has its turn. A false date gains only what signing anew would.
+// A transfer has no date but its expiry, and signers count lifetimes in whole minutes. So its age is known
+// only within the minute. A false date gains only what signing anew would.
 func looksFresh(expiresAtMs, nowMs uint64) bool {
-	const minuteMs = 60_000
 	return (expiresAtMs+freshMs-nowMs)%minuteMs < freshMs+clockAheadMs
+}
+
+// looksOverdue guesses whether a transfer has been refused for long. While new payments alone use up what blocks carry, it would
+// otherwise be refused for as long as that lasts. It has the rest of the minute, in which its client asks several times.
+func looksOverdue(expiresAtMs, nowMs uint64) bool {
+	return (expiresAtMs-nowMs)%minuteMs < minuteMs-overdueMs && !looksFresh(expiresAtMs, nowMs)
 }

@@ -42,6 +42,9 @@ func (o *overloaded) nextBlock(transfersMax int) {
 	if header.Height, header.Kind = o.height, o.kind; len(waiting) <= transfersMax {
 		header.Signal = wire.Hash{}
 	}
+	for _, id := range block[0].IDs {
+		o.chain[id] = true
+	}
 	o.HeadMoved(nil, block)
 }
 
@@ -223,5 +226,31 @@ func TestAnOverdueFloodLeavesMostOfEachBlockToOthers(t *testing.T) {
 	left := o.candidates()
 	if !slices.EqualFunc(left, flood[len(flood)-len(left):], func(a, b ledger.Transfer) bool { return a.Reference == b.Reference }) {
 		t.Error("what the block left is not the end of the flood, in its order")
+	}
+}
+
+// Blocks carry five sixths of what is offered for two minutes, and four payers send a tenth of it. Those who are refused ask every 5 s.
+func TestInALastingOverloadNobodyIsRefusedUntilItEnds(t *testing.T) {
+	const offered, busy, asksEvery, seconds, waitsSecondsMax = overloadedCarries * 6 / 5, overloadedCarries * 3 / 100, 5, 130, 115
+	o, random := newOverloaded(t), rand.New(rand.NewPCG(1, 1))
+	o.Strain()
+	sentAt := map[ledger.Reference]int{}
+	var again [asksEvery][]ledger.Transfer
+	for at := range seconds + 30 {
+		var calls []ledger.Transfer
+		if at < seconds {
+			calls = slices.Concat(o.payments(offered-4*busy, 1), o.many(1, busy), o.many(2, busy), o.many(3, busy), o.many(4, busy))
+		}
+		for i := range calls {
+			sentAt[calls[i].Reference], calls[i].ExpiresAtMs = at, o.nowMs+600_000
+		}
+		calls = append(calls, again[at%asksEvery]...)
+		random.Shuffle(len(calls), func(i, j int) { calls[i], calls[j] = calls[j], calls[i] })
+		again[at%asksEvery] = o.second(calls)
+		for _, transfer := range again[at%asksEvery] {
+			if at-sentAt[transfer.Reference] >= waitsSecondsMax {
+				t.Fatalf("a transfer of second %d is still refused in second %d", sentAt[transfer.Reference], at)
+			}
+		}
 	}
 }
