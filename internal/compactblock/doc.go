@@ -27,7 +27,7 @@
 //	compact-request/2   a ledger block's hash, and up to 8,192 places in it
 //	compact-request/1   the same with up to 512, for peers that lack the other
 //	compact-response/1  that hash, and up to 512 transfers
-//	compact-parity/1    that hash, and an erasure code over the block's transfers (code.go)
+//	compact-parity/2    that hash, and one part of an erasure code over the block's transfers (code.go)
 //
 // A beacon block's short ids are sealed by a second signature of its proposer, so it is passed on at once, and false ones earn a ban. Nothing
 // vouches for a work block's, so it is passed on only once reconstructed. A wrong transfer is no ground for a ban, since the ids may be what is false.

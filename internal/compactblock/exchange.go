@@ -64,8 +64,10 @@ type Config struct {
 	Timeout time.Duration
 	// MayPush takes bytes from the budget for what is sent unasked. If it is nil, the exchange has no part in parity.
 	MayPush func(bytes int) bool
-	Clock   clock.Clock
-	Metrics prometheus.Registerer
+	// IsAggregator reports whether a host may send parity for a block that came from another. It may be nil.
+	IsAggregator func(p2p.PeerID) bool
+	Clock        clock.Clock
+	Metrics      prometheus.Registerer
 }
 
 // An Exchange reconstructs compact blocks, and helps its peers to. Its methods are safe for concurrent use.
@@ -81,7 +83,7 @@ type Exchange struct {
 
 	mu     sync.Mutex // Guards what follows, and all that it points to.
 	cached []*entry
-	early  []*heardParity // The oldest first.
+	early  []*heardPart // The oldest first.
 	inflow inflow
 }
 
@@ -96,10 +98,11 @@ type entry struct {
 	askers map[p2p.PeerID]*asker
 	expiry *time.Timer
 	// over is closed when the entry is reconstructed, or dropped incomplete. gathered says that peers have sent all that it
-	// needs, as transfers or as parity, and freed that one has sent all that it was asked for.
+	// needs, or more parity, and freed that one has sent all that it was asked for.
 	over, gathered, freed chan struct{}
-	// parity is nil until one comes. owedParity are those to whom the block has been pushed without it.
-	parity     *heardParity
+	// parts has the sender's first, and parity is nil or those joined. owedParity are the hosts that await the sender's.
+	parts      []*heardPart
+	parity     *engineapi.Parity
 	owedParity []p2p.PeerID
 	// readers counts the calls of [Exchange.readOwed] that are due. One goroutine makes them all.
 	readers int
@@ -172,7 +175,7 @@ func (x *Exchange) Offer(block *ledger.Block) {
 	close(x.cache(completeBlock(block), block.Header.TimeMs, servedFor).over)
 }
 
-// Invite lets hosts that are not peers ask for a block that this node has sent them, and has its parity follow it.
+// Invite lets hosts that are not peers ask for a block that this node has sent them.
 func (x *Exchange) Invite(block wire.Hash, hosts []p2p.PeerID) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
@@ -180,8 +183,6 @@ func (x *Exchange) Invite(block wire.Hash, hosts []p2p.PeerID) {
 		for _, id := range hosts {
 			e.askers[id] = cmp.Or(e.askers[id], new(asker))
 		}
-		e.owedParity = hosts
-		x.passOnParity(e)
 	}
 }
 

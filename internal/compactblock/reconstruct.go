@@ -25,7 +25,7 @@ const (
 	// A block that aggregators carry is further ahead of its transfers. So the pool gets this long, while each look halves what is missing.
 	fillingLasts = 2 * listenFor
 	// halvesIn is about how long gossip takes to halve what is missing.
-	halvesIn = 125 * time.Millisecond
+	halvesIn = 100 * time.Millisecond
 
 	// Looks and questions come ever further apart, from tickMin up. A look also rests for several
 	// times as long as it took, since a full pool is costly to search.
@@ -171,34 +171,46 @@ func (f *reconstruction) lookInEngine(ctx context.Context) {
 	fill := engineapi.Fill{Compact: ledger.CompactBlock{Block: *f.job.Block, ShortIDs: f.job.ShortIDs}, MayBlind: f.job.MayBlind}
 	for source := f.metrics.fromPool; ; source = f.metrics.fromPoolLater {
 		f.mu.Lock()
-		if fill.Brought, fill.Places = f.entry.brought(); f.entry.parity != nil {
-			fill.Parity = &f.entry.parity.Parity
-		}
+		fill.Brought, fill.Places = f.entry.brought()
+		fill.Parity = f.entry.parity
 		f.mu.Unlock()
 		lookedAt := time.Now()
 		filled, err := f.config.Engine.FillPayload(ctx, &fill)
-		missing, again := f.heard(filled, err, source)
-		rest := max(f.expectedIn(missing), restsPerLook*time.Since(lookedAt))
-		if !again || missing > 0 && !f.pause(ctx, rest, f.entry.gathered) {
+		if !f.heard(filled, err, source) || !f.awaitLook(ctx, fill.Parity, restsPerLook*time.Since(lookedAt)) {
 			return
 		}
 	}
 }
 
+// awaitLook waits until another look may fill the block, and reports whether there is still work to do. Parity comes just
+// behind its block, often during the first look or soon after, and each part brings that time forward.
+func (f *reconstruction) awaitLook(ctx context.Context, tried *engineapi.Parity, restMin time.Duration) bool {
+	for answeredAt := time.Now(); ; {
+		f.mu.Lock()
+		missing, parity := f.entry.missing, f.entry.parity
+		f.mu.Unlock()
+		left := max(expectedIn(missing, parity), restMin) - time.Since(answeredAt)
+		if missing == 0 || left <= 0 || parity != tried && missing <= repairable(parity) {
+			return true
+		}
+		if !f.pause(ctx, left, f.entry.gathered) {
+			return false
+		}
+	}
+}
+
 // expectedIn is how soon another look may fill the block. The more are missing, the longer the last of them will take.
-func (f *reconstruction) expectedIn(missing int) time.Duration {
-	f.mu.Lock()
-	defer f.mu.Unlock()
+func expectedIn(missing int, parity *engineapi.Parity) time.Duration {
 	expected := time.Duration(float64(tickMin) * math.Sqrt(float64(missing)))
-	if heard := f.entry.parity; heard != nil {
-		halvings := math.Log2(float64(missing+1) / float64(repairable(&heard.Parity)+1))
+	if parity != nil {
+		halvings := math.Log2(float64(missing+1) / float64(repairable(parity)+1))
 		expected = min(expected, max(time.Duration(halvings*float64(halvesIn)), 2*tickMin))
 	}
 	return min(expected, listenFor-tickMin)
 }
 
-// heard takes the engine's answer, and returns how many transfers are still to be found, and whether to call again.
-func (f *reconstruction) heard(filled *engineapi.Filled, err error, source prometheus.Counter) (missing int, again bool) {
+// heard takes the engine's answer, and reports whether to call again.
+func (f *reconstruction) heard(filled *engineapi.Filled, err error, source prometheus.Counter) (again bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	e, missed := f.entry, f.entry.missing
@@ -211,7 +223,7 @@ func (f *reconstruction) heard(filled *engineapi.Filled, err error, source prome
 		e.engineLacks(filled.Missing)
 		f.gained(e, missed-e.missing, source)
 		f.looked, f.filling = true, e.missing <= missed/2
-		return e.missing, true
+		return true
 	case len(filled.Payloads) > 0:
 		source.Add(float64(missed))
 		e.movedAt = time.Now()
@@ -219,7 +231,7 @@ func (f *reconstruction) heard(filled *engineapi.Filled, err error, source prome
 	default:
 		f.end(nil)
 	}
-	return e.missing, false
+	return false
 }
 
 func (f *reconstruction) askPeers() {

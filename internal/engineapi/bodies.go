@@ -32,8 +32,10 @@ type Fill struct {
 // Parity is an erasure code over a block's transfers, which package compactblock defines.
 type Parity struct {
 	// Long has the place of each transfer that needs more than one shard, once for each further one.
-	Long   []uint16 `ssz-max:"4096"`
-	Shards []byte   `ssz-max:"65536"`
+	Long []uint16 `ssz-max:"4096"`
+	// Parts has the numbers of those that have come, and Shards has theirs in that order.
+	Parts  []byte `ssz-max:"8"`
+	Shards []byte `ssz-max:"65536"`
 }
 
 // Filled has the places that are missing, or else the payload, whose body the engine has checked against its header.

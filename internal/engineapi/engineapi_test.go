@@ -92,7 +92,7 @@ func (r *parityReader) FillPayload(_ context.Context, fill *Fill) (*Filled, erro
 }
 
 func TestParityReachesAnEngineThatTakesItAndAnyOtherStillFills(t *testing.T) {
-	engine, parity := new(parityReader), &Parity{Long: []uint16{3}, Shards: []byte{1, 2}}
+	engine, parity := new(parityReader), &Parity{Long: []uint16{3}, Parts: []byte{4}, Shards: []byte{1, 2}}
 	handler := NewHandler(engine)
 	older := http.NewServeMux()
 	older.Handle("POST "+pathFillPayload, handler)

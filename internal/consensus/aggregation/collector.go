@@ -82,8 +82,9 @@ type Status struct {
 	// Aggregators holds one validator's key for each host that this node's votes go to.
 	Aggregators []bls.PublicKey
 	// BlockTargets are the hosts that count on this node, as their group's aggregator, for new blocks.
-	BlockTargets []p2p.PeerID
-	Hubs         Hubs
+	// GroupVoters are all of that group, whom it sends its part of their parity.
+	BlockTargets, GroupVoters []p2p.PeerID
+	Hubs                      Hubs
 	// Certificates is how many the node has taken in, and Shortcuts how many of those it added up from tellers' sums.
 	Certificates, Shortcuts uint64
 	// StalledVotes is from [route.Router.StalledVotes]. The caller must not change it.

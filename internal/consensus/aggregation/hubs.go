@@ -27,8 +27,9 @@ const (
 type Hubs struct {
 	engineapi.Hubs
 
-	// Aggregators are the consensus processes beside those engines. They have dialled this node if it is about to propose.
-	Aggregators []p2p.PeerID
+	// Aggregators are the consensus processes beside those engines, with their places in their groups. They have dialled
+	// this node if it is about to propose.
+	Aggregators map[p2p.PeerID]int
 }
 
 // A hubWord has an address, or else mates.
@@ -36,6 +37,7 @@ type hubWord struct {
 	from    route.Peer
 	address string
 	mates   []string
+	place   int // Its sender's, which the loop looks up.
 	at      time.Time
 }
 
@@ -77,8 +79,9 @@ func (c *Collector) passOn(word hubWord) {
 }
 
 func (l *loop) hearHub(word hubWord) {
-	switch {
-	case word.address != "" && l.router.MayBeHub(word.from):
+	switch place, mayBeHub := l.router.HubPlace(word.from); {
+	case word.address != "" && mayBeHub:
+		word.place = place
 		l.book.heard[word.from] = word
 	case word.address == "" && word.from == l.router.OwnHub():
 		l.book.mates = word
@@ -90,8 +93,9 @@ func (l *loop) tendHubs() (hubs Hubs) {
 	every := hubSlots * time.Duration(l.config.Slots.SlotMs) * time.Millisecond
 	maps.DeleteFunc(l.book.toldAt, func(_ route.Peer, at time.Time) bool { return time.Since(at) >= every })
 	maps.DeleteFunc(l.book.heard, func(_ route.Peer, word hubWord) bool { return time.Since(word.at) >= 2*every })
+	hubs.Aggregators = map[p2p.PeerID]int{}
 	for _, word := range l.book.heard {
-		hubs.All, hubs.Aggregators = append(hubs.All, word.address), append(hubs.Aggregators, p2p.PeerID(word.from))
+		hubs.All, hubs.Aggregators[p2p.PeerID(word.from)] = append(hubs.All, word.address), word.place
 	}
 	slices.Sort(hubs.All)
 	own := l.router.OwnHub()

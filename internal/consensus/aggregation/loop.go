@@ -110,7 +110,7 @@ func (l *loop) tick() {
 		Certificates: l.certificates, Shortcuts: l.shortcuts,
 	}
 	l.config.Host.SpareCopies(peerIDs(l.router.OnlyForSums()))
-	status.BlockTargets = peerIDs(l.router.BlockTargets())
+	status.BlockTargets, status.GroupVoters = peerIDs(l.router.BlockTargets()), peerIDs(l.router.GroupVoters())
 	status.Online, status.OnlineStake = l.router.Online()
 	if last := l.status.Swap(&status); status.Width > last.Width {
 		l.log.Info("our votes are reaching no certificate; sending them to more aggregators", "width", status.Width)

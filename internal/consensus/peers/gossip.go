@@ -37,8 +37,9 @@ const (
 	// judgingPerPeerMax keeps a few peers from filling the line of blocks that wait for those places.
 	judgingPerPeerMax = 8
 	// An aggregator spends this much of its uplink on the copies of one block and its parity, and this much in a second. A larger
-	// block goes to fewer hosts, whose gossip reaches the rest.
-	pushedBytesMax, pushedBytesPerSecond = 640 << 10, 1 << 20
+	// block goes to fewer hosts, whose gossip reaches the rest. The first covers the 3,500 transfers that follow a long gap, which has
+	// left the line idle. The second covers two blocks a second at the peak, and is half of the narrowest line that the runbook allows.
+	pushedBytesMax, pushedBytesPerSecond = 1536 << 10, 1_250_000
 	// blindedBackupsMax is the last backup whose transfers are left with the engine, which has room for few. A third of the
 	// stake has many backups in each round, and theirs must not push out a block that is about to be executed.
 	blindedBackupsMax = 2
@@ -74,8 +75,10 @@ type GossipConfig struct {
 	Logger   *slog.Logger
 	// Targets returns the hosts, beside the mesh, to which new blocks are pushed. It may be nil.
 	Targets func() []p2p.PeerID
-	// Aggregators returns the hosts that will push this node's own blocks on. It may be nil.
-	Aggregators func() []p2p.PeerID
+	// Group returns those that are sent this node's part of each block's parity. It may be nil.
+	Group func() []p2p.PeerID
+	// Aggregators returns the hosts that push blocks to this node or will push its own on, with each one's place in its group. It may be nil.
+	Aggregators func() map[p2p.PeerID]int
 }
 
 // Gossip spreads blocks. One with more than a few transfers goes compact, and is passed on before it is reconstructed.
@@ -99,6 +102,12 @@ type reconstruction struct {
 func JoinGossip(config GossipConfig) (_ *Gossip, err error) {
 	pushes := rate.NewLimiter(pushedBytesPerSecond, pushedBytesMax)
 	config.Compact.MayPush = func(bytes int) bool { return pushes.AllowN(time.Now(), bytes) }
+	if config.Aggregators != nil {
+		config.Compact.IsAggregator = func(id p2p.PeerID) bool {
+			_, is := config.Aggregators()[id]
+			return is
+		}
+	}
 	g := &Gossip{
 		config: config, exchange: compactblock.New(config.Compact),
 		judging: make(chan struct{}, judgingMax), reconstructing: map[wire.Hash]reconstruction{},
@@ -239,6 +248,9 @@ func (g *Gossip) receive(ctx context.Context, from p2p.PeerID, encoded []byte) (
 	if relay, err = g.config.Receiver.GossipedCompact(ctx, from, compact); relay {
 		g.reconstruct(ctx, from, compact)
 		g.exchange.Invite(compact.Block.Header.Payload, g.push(encoded))
+		if g.config.Group != nil {
+			g.exchange.PassParity(compact.Block.Header.Payload, shuffled(g.config.Group()))
+		}
 	}
 	return relay, err
 }
@@ -248,13 +260,18 @@ func (g *Gossip) push(encoded []byte) []p2p.PeerID {
 	if g.config.Targets == nil {
 		return nil
 	}
-	targets := slices.Clone(g.config.Targets())
-	rand.Shuffle(len(targets), func(i, j int) { targets[i], targets[j] = targets[j], targets[i] })
-	targets = slices.DeleteFunc(targets, func(p2p.PeerID) bool { return !g.config.Compact.MayPush(len(encoded)) })
+	targets := slices.DeleteFunc(shuffled(g.config.Targets()), func(p2p.PeerID) bool { return !g.config.Compact.MayPush(len(encoded)) })
 	if len(targets) > 0 {
 		g.topic.Push(targets, encoded)
 	}
 	return targets
+}
+
+// shuffled returns a copy, so that a budget which runs out does not always leave out the same hosts.
+func shuffled(hosts []p2p.PeerID) []p2p.PeerID {
+	hosts = slices.Clone(hosts)
+	rand.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
+	return hosts
 }
 
 func decodeCompact(encoded []byte) (*beacon.CompactBlock, error) {

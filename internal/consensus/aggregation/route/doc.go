@@ -47,7 +47,8 @@
 // # Downlinks
 //
 // Among thousands of nodes gossip takes four hops, so group aggregators carry three things in two. Gossip goes on behind them.
-//   - Blocks. Each dials the coming proposers, and pushes their blocks and parity to a third of its group. The largest go by gossip.
+//   - Blocks. Each dials the coming proposers, and pushes their blocks to a third of its group, and a third of their parity to all of it.
+//     The largest go by gossip.
 //   - Certificates. A node without validators asks one aggregator for them, its informant.
 //   - Transfers. An aggregator's engine is a hub. Each engine sends its clients' transfers to one group's. A proposer gathers from all, and
 //     each pushes them to its users.

@@ -55,6 +55,17 @@ func (r *Router) BlockTargets() (targets []Peer) {
 	return distinct(targets)
 }
 
+// GroupVoters returns the hosts of this aggregator's group that send it their shares.
+func (r *Router) GroupVoters() []Peer {
+	if !r.carriesDown() {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(r.terms(0)[0].group), func(peer Peer) bool {
+		_, votes := r.voters[peer]
+		return !votes || peer == r.Self
+	})
+}
+
 // proposersToDial returns the hosts of the coming proposers, if we would pass their blocks on.
 func (r *Router) proposersToDial() (peers []Peer) {
 	if !r.carriesDown() {

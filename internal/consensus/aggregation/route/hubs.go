@@ -33,10 +33,20 @@ func (r *Router) GroupHubs() []Peer {
 
 // MayBeHub reports whether a peer is a group aggregator, or one of the spares.
 func (r *Router) MayBeHub(peer Peer) bool {
-	sender := r.roster.byPeer[peer]
-	return sender != nil && r.twoLevels() && slices.ContainsFunc(r.terms(overlapSlots), func(rank ranking) bool {
-		return slices.Contains(head(rank.groups[sender.group], 2*r.Policy.GroupAggregators), peer)
-	})
+	_, may := r.HubPlace(peer)
+	return may
+}
+
+// HubPlace returns where a peer stands among its group's aggregators and their spares, if it is one of those.
+func (r *Router) HubPlace(peer Peer) (place int, mayBeHub bool) {
+	if sender := r.roster.byPeer[peer]; sender != nil && r.twoLevels() {
+		for _, rank := range r.terms(overlapSlots) {
+			if place = slices.Index(head(rank.groups[sender.group], 2*r.Policy.GroupAggregators), peer); place >= 0 {
+				return place, true
+			}
+		}
+	}
+	return 0, false
 }
 
 // OwnHub returns the aggregator whose engine ours should send to, if any.
