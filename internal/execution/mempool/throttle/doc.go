@@ -13,7 +13,7 @@
 //   - A burst is not refused. Only a backlog that block after block leaves behind counts, as in CoDel (Nichols and Jacobson,
 //     2012), and only with a sign that the network can do no more: most blocks are full, or this node is slow. Rounds that are
 //     slow for another reason, such as lost packets, would be no quicker with fewer transfers. With no such sign, as while
-//     blocks are mined, the backlog may be as long as [Config.BacklogMax].
+//     blocks are mined, the backlog may be as long as [Config.BacklogMax]. For its first seconds it may be of any length.
 //   - An outage's transfers are taken. So are those that come while blocks clear its backlog, if that takes under a minute.
 //   - It limits a rate, and not a count. Under a ceiling each block makes room at every node at once, and all of them fill it
 //     before they hear of one another's transfers. A lottery fails too, since clients who ask again multiply their chances.

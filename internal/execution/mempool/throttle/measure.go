@@ -9,12 +9,17 @@ const flowSmoothing = 2 * time.Second
 type flow struct {
 	perSecond float64
 	count     int
+	last      [2]float64 // The rates that entered it last.
 }
 
 func (f *flow) fold(elapsed time.Duration) {
+	f.last = [2]float64{float64(f.count) / max(elapsed, time.Millisecond).Seconds(), f.last[0]}
 	span := max(elapsed, flowSmoothing).Seconds()
 	f.perSecond, f.count = (f.perSecond*(span-elapsed.Seconds())+float64(f.count))/span, 0
 }
+
+// goesOn is the average without what it remembers of a burst that has ended.
+func (f *flow) goesOn() float64 { return min(f.perSecond, max(f.last[0], f.last[1])) }
 
 const (
 	// The rate of blocks is taken over at least so many, and so long. A node that has lagged takes several in an instant.

@@ -13,8 +13,10 @@ const (
 	BacklogMin = 2048
 	// excessMax is how many limits' worth the blocks in a row may leave beyond the limit, added up.
 	excessMax = 1
-	// clearsWithin is how long a backlog may take to become short by itself, as after an outage. Blocks regain their size in resumesWithin.
-	clearsWithin, resumesWithin = time.Minute, 5 * time.Second
+	// clearsWithin is how long a backlog may take to become short by itself, as after an outage.
+	clearsWithin = time.Minute
+	// burstMax is how long a backlog is left to itself. Blocks take that long to show what they can carry, after a lull or an outage.
+	burstMax = 7 * time.Second
 	// lingers is how long the throttle outlasts its last refusal.
 	lingers = 5 * time.Second
 	// OutageAfter is how long without a block means an outage. In an overload it takes overloadedOutageAfter, since rounds
@@ -53,10 +55,12 @@ type Throttle struct {
 	config Config
 	blocks blocks
 	// own is what this node has taken from clients. arrived includes what peers relay, and bids is the part of that which outbids recent blocks.
-	own, arrived, bids   flow
-	updatedAt, resumedAt time.Duration
-	excess               float64
-	slow                 bool
+	own, arrived, bids flow
+	updatedAt          time.Duration
+	// shortAt is when the backlog was last short, or blocks resumed.
+	shortAt time.Duration
+	excess  float64
+	slow    bool
 
 	ration ration
 	// limited is for the ranks below [Outbids], and bidsLimited for that one.
@@ -69,7 +73,7 @@ func New(config Config) *Throttle { return &Throttle{config: config} }
 // Block is told of each block that the head gains. A full one left transfers out for lack of room or time.
 func (t *Throttle) Block(now time.Duration, weight int, full bool) {
 	if t.Outage(now) {
-		t.blocks, t.excess, t.resumedAt = blocks{}, 0, now // What an outage carried says nothing of what the network can.
+		t.blocks, t.excess, t.shortAt = blocks{}, 0, now // What an outage carried says nothing of what the network can.
 	}
 	t.blocks.add(block{now, weight, full})
 }
@@ -106,6 +110,9 @@ func (t *Throttle) Update(now time.Duration, backlog int, slow bool) {
 	}
 	l := t.measure(now, backlog)
 	wasLimited := t.limited.on
+	if l.left <= l.longest && !wasLimited {
+		t.shortAt = now
+	}
 	t.limited.review(now, t.stands(now, l) || t.flooded(now, l))
 	t.bidsLimited.review(now, t.limited.on && l.left > l.longest && t.bids.perSecond > l.carried)
 	allowed, arrived := t.allowed(l), max(t.arrived.perSecond, 1)
@@ -139,16 +146,21 @@ func (t *Throttle) stands(now time.Duration, l load) bool {
 	} else if blockCame || t.Silence(now) > OutageAfter {
 		t.excess += l.left/l.longest - 1
 	}
-	return t.excess >= excessMax
+	return t.excess >= excessMax && (t.slow || !t.mayBeBurst(now))
+}
+
+// mayBeBurst reports whether the backlog is too young to judge. While a burst arrives it looks like any flood, and just after an
+// outage the nodes pass on what they kept.
+func (t *Throttle) mayBeBurst(now time.Duration) bool {
+	return !t.limited.on && now-t.shortAt < burstMax
 }
 
 // flooded reports whether the backlog is too long however little shows an overload, and more than an ordinary load adds to it.
-// Just after an outage that may be only the nodes passing on what they kept.
 func (t *Throttle) flooded(now time.Duration, l load) bool {
-	if now-t.resumedAt < resumesWithin {
+	if t.mayBeBurst(now) {
 		return false
 	}
-	return l.left > float64(t.config.BacklogMax) && t.arrived.perSecond > t.ordinary() && !t.clears(now, l)
+	return l.left > float64(t.config.BacklogMax) && t.arrived.goesOn() > t.ordinary() && !t.clears(now, l)
 }
 
 // clears reports whether blocks carry so much more than arrives that the backlog will soon be short, with nothing refused.
@@ -156,7 +168,7 @@ func (t *Throttle) clears(now time.Duration, l load) bool {
 	if t.limited.on || t.Silence(now) > OutageAfter {
 		return false
 	}
-	return (l.carried-t.arrived.perSecond)*clearsWithin.Seconds() >= l.left-l.longest
+	return (l.carried-t.arrived.goesOn())*clearsWithin.Seconds() >= l.left-l.longest
 }
 
 // allowed is what the whole network should take in a second.

@@ -141,3 +141,21 @@ func TestEachRankTakesWhatThoseAboveItLeave(t *testing.T) {
 		t.Errorf("in 100 s they took %v", taken)
 	}
 }
+
+// An idle chain's blocks say nothing of what they can carry, and nothing carries more than arrives while a burst does.
+func TestABurstThatBlocksWillClearIsNoOverloadButAFloodIs(t *testing.T) {
+	atEachSize(t, func(t *testing.T, nodes int) {
+		for _, c := range []struct{ before, seconds, perSecond, capacity int }{
+			{0, 2, 68_000, 20_000}, {0, 2, 68_000, 5000}, {0, 4, 40_000, 20_000}, {1000, 1, 150_000, 20_000},
+		} {
+			n := healthyNetwork(nodes, c.before)
+			n.capacity = c.capacity
+			if refused := n.play(c.seconds, c.perSecond, 0).refused + n.play(60, 100, 0).refused; refused > 0 || len(n.waiting) > 1000 {
+				t.Errorf("after a burst of %+v, %d were refused, and %d still wait", c, refused, len(n.waiting))
+			}
+		}
+		if f := healthyNetwork(nodes, 0).play(9, 25_000, 0); f.refused == 0 {
+			t.Errorf("none of a flood was refused, and %d waited", f.backlogMax)
+		}
+	})
+}
