@@ -60,6 +60,7 @@ func (p *process) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	file.DropAccounts()
 	p.chainID, p.checkpointLifetimeMs = file.ChainID(), file.CheckpointLifetimeMs
 	p.keyring.init()
 	engine := engineapi.NewClientOver(config.Sockets, engineapi.Socket(config.Home.EngineSocket()))

@@ -14,6 +14,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
 	"github.com/larchmont-pay/larchmont/internal/execution/chaintest"
 	"github.com/larchmont-pay/larchmont/internal/lab/race"
+	"github.com/larchmont-pay/larchmont/internal/platform/home"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
@@ -220,9 +221,13 @@ func TestAnArchiveTakesASnapshotOnItsOperatorsWordOrIfItIsEmpty(t *testing.T) {
 		l.config.Settings.Engine.GiveUpHistoryBelow = l.tip + 1
 		steer(t, l.config).wantAt(l.last, true)
 
-		steer(t, archiveConfig(t, l.ordinary.network, l.ordinary)).wantAt(l.last, true)
+		file, err := home.ReadNetwork(l.ordinary.Home.NetworkFile())
+		if err != nil {
+			t.Fatal(err)
+		}
+		steer(t, archiveConfig(t, file, l.ordinary)).wantAt(l.last, true)
 
-		fromGenesis := archiveConfig(t, l.ordinary.network, l.ordinary)
+		fromGenesis := archiveConfig(t, file, l.ordinary)
 		fromGenesis.Settings.Engine.SnapshotBeyond = 4_000_000_000
 		if steer(t, fromGenesis).reaches(l.last, time.Minute) {
 			t.Error("an archive that was told to replay from genesis took a snapshot")

@@ -222,15 +222,15 @@ func (n *node) openChain(ctx context.Context) error {
 		return err
 	}
 	n.db, n.closers = db, append(n.closers, db.Close)
-	watermark, err := query.OpenWatermark(n.Home.WatermarkFile(), n.network.ChainID())
+	watermark, err := query.OpenWatermark(n.Home.WatermarkFile(), n.started.ChainID())
 	if err != nil {
 		return err
 	}
 	n.closers = append(n.closers, watermark.Close)
-	if watermark.Exported, err = query.WatermarkHeight(n.Home.ExportedFile(), n.network.ChainID()); err != nil {
+	if watermark.Exported, err = query.WatermarkHeight(n.Home.ExportedFile(), n.started.ChainID()); err != nil {
 		n.Logger.Warn("cannot tell whether this home has made an export, so it catches up before it answers", "error", err)
 	}
-	spare := sparecopy.Open(n.FS, n.Home.SpareBlocksDir(), n.network.ChainID(), n.Logger)
+	spare := sparecopy.Open(n.FS, n.Home.SpareBlocksDir(), n.started.ChainID(), n.Logger)
 	n.onClose(spare.Close)
 	n.chain, err = chain.Open(ctx, chain.Config{
 		DB: db, Spare: spare, Network: n.network, Clock: n.Clock, Logger: n.Logger, Retention: n.Settings.History.Duration,
@@ -255,6 +255,7 @@ func (n *node) openChain(ctx context.Context) error {
 		return err
 	}
 	n.onClose(n.chain.Close)
+	n.network.DropAccounts()
 	return n.revisions.SetInstalled(n.started) // Only now has the chain accepted it.
 }
 
@@ -267,7 +268,7 @@ func (n *node) headMoved(move chain.HeadChange) {
 
 func (n *node) assemble(context.Context) (err error) {
 	pool := mempool.Config{
-		ChainID: n.network.ChainID(), MinFee: n.network.Genesis.MinFee, TransfersMax: n.Settings.Engine.PoolTransfers,
+		ChainID: n.started.ChainID(), MinFee: n.network.Genesis.MinFee, TransfersMax: n.Settings.Engine.PoolTransfers,
 		Scale: n.Scale, Clock: n.Clock, FS: n.FS, Dir: n.Home.MempoolDir(), Logger: n.Logger,
 		OldDir:      n.FS.PathJoin(n.Home.DataDir(home.EnginePart), compat.JournalFolder),
 		RestoredDir: backup.RestoredMempoolDir(n.Home),

@@ -369,3 +369,13 @@ func TestAMinerThatLosesItsChainDataAfterTheHandoffDoesNotMineAgain(t *testing.T
 		}
 	})
 }
+
+func TestARunningEngineDoesNotHoldTheListOfOpeningBalances(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		file := oldNetwork()
+		held := steer(t, testConfig(t, file)).chain.Genesis()
+		if len(file.Genesis.Accounts) == 0 || held.Accounts != nil || held.Supply() != file.Genesis.Supply() {
+			t.Errorf("it holds %+v", held)
+		}
+	})
+}

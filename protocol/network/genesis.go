@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
+	"slices"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -32,6 +33,21 @@ type Genesis struct {
 
 	// State, unless zero, takes the place of those three. [File.ChainID] hashes it apart from the rest.
 	State State `json:"state,omitzero" ssz:"-"`
+
+	dropped *droppedAccounts `ssz:"-"` // See [File.DropAccounts].
+}
+
+// droppedAccounts is what followed from a list of accounts that is no longer there.
+type droppedAccounts struct {
+	chainID wire.Hash
+	supply  ledger.Amount
+}
+
+// DropAccounts frees the list of opening balances, which takes 40 MB for each million, and is needed only to fill a new store.
+// The file keeps its chain id and its supply, but can no longer be encoded.
+func (f *File) DropAccounts() {
+	f.Genesis.dropped = &droppedAccounts{chainID: f.ChainID(), supply: f.Genesis.Supply()}
+	f.Genesis.Accounts = nil
 }
 
 // State names opening balances that are too many to list. Nodes take them from a state file or from peers.
@@ -93,6 +109,9 @@ func (g *Genesis) Staked() ledger.Amount {
 
 // Supply is what all balances sum to, for ever. A checked file cannot overflow it.
 func (g *Genesis) Supply() ledger.Amount {
+	if g.dropped != nil {
+		return g.dropped.supply
+	}
 	supply, _ := g.supply()
 	return supply
 }
@@ -131,12 +150,14 @@ func (g *Genesis) check() error {
 	if _, fits := g.supply(); !fits {
 		return errors.New("the balances must sum to less than 2^64")
 	}
-	seen := make(map[ledger.Address]bool, len(g.Accounts))
+	seen, shared := map[ledger.Address]bool{}, sharedPrefixes(g.Accounts)
 	for i, a := range g.Accounts {
 		if seen[a.Address] || a.Address.Reserved() || g.Filler.Holds(a.Address) || a.Balance == 0 {
 			return fmt.Errorf("account %d, %s, must be listed once, with a balance, and not be a reserved or filler account", i+1, a.Address)
 		}
-		seen[a.Address] = true
+		if shared[prefixOf(a)] {
+			seen[a.Address] = true
+		}
 	}
 	for i, d := range g.Deposits {
 		if len(d.Memo) > ledger.MemoBytesMax {
@@ -144,4 +165,21 @@ func (g *Genesis) check() error {
 		}
 	}
 	return nil
+}
+
+func prefixOf(a Account) uint64 { return binary.BigEndian.Uint64(a.Address[:]) }
+
+// sharedPrefixes finds the accounts that may be listed twice, in a sixth of the memory that a set of them all would take.
+func sharedPrefixes(accounts []Account) map[uint64]bool {
+	prefixes, shared := make([]uint64, len(accounts)), map[uint64]bool{}
+	for i, a := range accounts {
+		prefixes[i] = prefixOf(a)
+	}
+	slices.Sort(prefixes)
+	for i := 1; i < len(prefixes); i++ {
+		if prefixes[i] == prefixes[i-1] {
+			shared[prefixes[i]] = true
+		}
+	}
+	return shared
 }

@@ -27,7 +27,8 @@ func checkKeysOnce(data []byte) error {
 		}
 		switch within, tokens := decoder.StackIndex(decoder.StackDepth()); {
 		case token.Kind() == '{':
-			open = append(open, nil)
+			open = slices.Grow(open, 1)[:len(open)+1] // The last object at this depth leaves its memory.
+			open[len(open)-1] = open[len(open)-1][:0]
 		case token.Kind() == '}':
 			open = open[:len(open)-1]
 		case within == '{' && tokens%2 == 1:

@@ -13,9 +13,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"math"
+	"slices"
 	"time"
+
+	jsonv2 "github.com/go-json-experiment/json"
+	jsonv1 "github.com/go-json-experiment/json/v1"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
@@ -93,6 +96,8 @@ func Parse(data []byte) (*File, error) {
 		return nil, err
 	}
 	var f File
+	// A list that grew as it was read would take five times its memory.
+	f.Genesis.Accounts = slices.Grow(f.Genesis.Accounts, bytes.Count(data, []byte(`"address"`)))
 	err := decodeStrictly(data, &f)
 	if err != nil || f.namesZeroAddress() {
 		err = cmp.Or(findBadRow(data), err)
@@ -116,20 +121,18 @@ func checkEntries(data []byte) error {
 }
 
 func decodeStrictly(data []byte, into any) error {
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(into); err != nil {
+	// A [json.Decoder] would copy the text, which may be hundreds of megabytes, and twice over.
+	if err := jsonv2.Unmarshal(data, into, jsonv1.DefaultOptionsV1(), jsonv2.RejectUnknownMembers(true)); err != nil {
 		return fmt.Errorf("not a network file: %w", err)
-	}
-	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
-		return errors.New("not a network file: text follows the closing brace")
 	}
 	return checkKeysOnce(data)
 }
 
 // Encode is the inverse of [Parse].
 func (f *File) Encode() ([]byte, error) {
-	if err := f.Check(); err != nil {
+	if f.Genesis.dropped != nil {
+		return nil, errors.New("network file: its accounts have been dropped; read it again")
+	} else if err := f.Check(); err != nil {
 		return nil, err
 	}
 	data, err := json.MarshalIndent(f, "", " ")
@@ -178,7 +181,9 @@ func (f *File) checkRevision() error {
 // ChainID goes into every signature, directly or through the beacon chain's id, so that none can be
 // replayed on another network. It hashes the whole genesis section: keep the result.
 func (f *File) ChainID() wire.Hash {
-	if f.Genesis.NamesState() {
+	if f.Genesis.dropped != nil {
+		return f.Genesis.dropped.chainID
+	} else if f.Genesis.NamesState() {
 		return wire.Sum("larchmont/chain/v2", wire.MustMarshal(&f.Genesis.State), wire.MustMarshal(&f.Genesis))
 	}
 	return wire.Sum("larchmont/chain/v1", wire.MustMarshal(&f.Genesis))
