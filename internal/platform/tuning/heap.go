@@ -15,7 +15,7 @@ type Budget struct {
 	CeilingBytes uint64
 	// RoomBytes may be allocated between collections above the ceiling.
 	RoomBytes uint64
-	// BusyCeilingBytes is how far the ceiling gives way to a process that would otherwise collect more than once between looks.
+	// BusyCeilingBytes is how far the ceiling gives way to a process that would otherwise collect more than once in busyLooks.
 	BusyCeilingBytes uint64
 	// ScaleMax, unless zero, bounds how far the budget grows with the machine.
 	ScaleMax int
@@ -51,6 +51,8 @@ const (
 	percentMax = 300
 	// Under load the allowance grows to what is allocated in garbageLooks, as far as busyGarbageMax times itself on the smallest machine.
 	garbageLooks, busyGarbageMax = 20, 2
+	// busyLooks is how many looks' garbage the ceiling gives way for. With a crowd's stacks a collection takes a tenth of a second.
+	busyLooks = 3
 	// garbageScaleMax bounds that on a large machine, since strangers too can make a process allocate.
 	garbageScaleMax = 2
 )
@@ -72,7 +74,7 @@ func percentFor(garbageBytes, liveBytes, scannedBytes uint64) uint64 {
 func (b Budget) limitFor(neededBytes, scannedBytes, allocatedBytes uint64) uint64 {
 	neededBytes += neededBytes * runtimeMarginPercent / 100
 	least := neededBytes + max(b.RoomBytes, scannedBytes/scannedPerGarbageMax)
-	return max(b.CeilingBytes, least, min(neededBytes+allocatedBytes, b.BusyCeilingBytes))
+	return max(b.CeilingBytes, least, min(neededBytes+busyLooks*allocatedBytes, b.BusyCeilingBytes))
 }
 
 // garbageFor is the allowance of a process that has allocated so much since the last look. A collection costs much

@@ -21,9 +21,9 @@ func TestTheMemoryLimitAlwaysLeavesRoomForGarbage(t *testing.T) {
 	}
 }
 
-func TestABusyProcessHasRoomForASecondsGarbageUpToItsSecondCeiling(t *testing.T) {
+func TestABusyProcessHasRoomForSomeSecondsGarbageUpToItsSecondCeiling(t *testing.T) {
 	budget := Budget{GarbageBytes: 40, CeilingBytes: 300, RoomBytes: 20, BusyCeilingBytes: 400}
-	for _, c := range []struct{ needed, allocated, want uint64 }{{200, 70, 300}, {300, 10, 329}, {300, 70, 379}, {300, 5000, 400}, {500, 70, 535}} {
+	for _, c := range []struct{ needed, allocated, want uint64 }{{200, 30, 300}, {300, 5, 329}, {300, 25, 384}, {300, 5000, 400}, {500, 70, 535}} {
 		if got := budget.limitFor(c.needed, 0, c.allocated); got != c.want {
 			t.Errorf("with %d needed and %d allocated in a second, the limit is %d, want %d", c.needed, c.allocated, got, c.want)
 		}
