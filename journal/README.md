@@ -39,6 +39,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [overload-at-the-api](overload-at-the-api.md): saying `busy` in time, and letting callers go.
 - [one-throttle](one-throttle.md): taking only what blocks carry, among any number of nodes.
 - [past-the-most](past-the-most.md): what gets dearer in a backlog, and how batches fall apart.
+- [a-crowd-of-waiters](a-crowd-of-waiters.md): why batches fell apart, what a waiting call costs, and the recovery from an overload.
 - [overload-that-ends](overload-that-ends.md): why a flood cut throughput to a third, one budget for clients and the backlog, and what the whole scenario carries.
 - [http-admission](http-admission.md): eleven limiters become a budget of memory and fair turns.
 - [mining-at-the-peak](mining-at-the-peak.md): why the mined chain collapsed at 1,000 transfers a second, and what each remedy is worth.

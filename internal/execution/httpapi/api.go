@@ -76,7 +76,7 @@ type Server struct {
 	activity  activity.Log
 	stopping  <-chan struct{} // Set by Serve.
 
-	promptRefusals *rate.Limiter
+	promptRefusals, promptSyncing *rate.Limiter
 
 	version  string
 	failures rate.Sometimes
@@ -105,6 +105,7 @@ func New(config Config) *Server {
 		}),
 	}
 	s.promptRefusals = rate.NewLimiter(promptRefusalsPerSecond, 2*promptRefusalsPerSecond)
+	s.promptSyncing = rate.NewLimiter(promptSyncingPerSecond, 2*promptSyncingPerSecond)
 	s.outcomes.Store(new(query.Outcomes))
 	s.offers = admission.NewJoint(transfersPerTurn, s.offer)
 	s.gate = admission.New(admission.Config{
@@ -151,10 +152,15 @@ func refusal(err error) error {
 // malformed request is told syncing, as the interface has it.
 func (s *Server) serving() error {
 	if !s.Chain.ServesFinal() {
-		return syncing(s.Chain.Status().Syncing)
+		return s.whySyncing()
 	}
 	return nil
 }
+
+// whySyncing keeps the chain's large status off the stacks of its callers. Thousands of calls may wait, and each has a stack.
+//
+//go:noinline
+func (s *Server) whySyncing() error { return syncing(s.Chain.Status().Syncing) }
 
 func syncing(reason readiness.Reason) error {
 	return rest.NewProblem(rest.CodeSyncing, "this node is syncing: %s; try again shortly, or use another node", reason)

@@ -1,10 +1,8 @@
 package httpapi
 
 import (
-	"errors"
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/execution/httpapi/admission"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
@@ -19,15 +17,13 @@ const inquiryBytes, receiptBytes = 640, 4 << 10
 // priorityTransfersMin make a batch worth more room than a single call: if it cannot wait, each asks again by itself.
 const priorityTransfersMin = 8
 
-// batchPatience is about twice what a full block takes on a busy core.
-const batchPatience = 3 * time.Second
-
 func (s *Server) sendBatch(c *call) error {
 	poll, wish, err := s.optionsOf(c.r)
 	if err != nil {
 		return err
 	}
-	inquiries, err := s.submitBatch(c, poll, wish)
+	c.WillWait(poll.wait)
+	inquiries, err := s.submitBatch(c, wish)
 	if err != nil {
 		return err
 	}
@@ -93,12 +89,12 @@ func (s *Server) streamBatch(c *call, poll longPoll, inquiries []*inquiry) error
 	return c.released
 }
 
-func (s *Server) submitBatch(c *call, poll longPoll, wish receiptWish) (inquiries []*inquiry, _ error) {
+func (s *Server) submitBatch(c *call, wish receiptWish) (inquiries []*inquiry, _ error) {
 	body, err := c.readBody(batchBytesMax, "send fewer transfers")
 	if err != nil {
 		return nil, err
 	}
-	err = s.patientTurn(c, poll, func() error {
+	err = c.Turn(c.r.Context(), func() error {
 		texts, problem := rest.SplitBatch(body)
 		if problem != nil {
 			return problem
@@ -134,18 +130,6 @@ func (s *Server) submitBatch(c *call, poll longPoll, wish receiptWish) (inquirie
 	}
 	s.offerAll(c, inquiries)
 	return inquiries, nil
-}
-
-// patientTurn is the first turn of a batch. One whose caller has asked to wait outlasts a slow block, since its
-// transfers may otherwise come back one by one, at ten times the cost, to nodes that are already behind.
-func (s *Server) patientTurn(c *call, poll longPoll, work func() error) error {
-	for {
-		err := c.Turn(c.r.Context(), work)
-		inTime := time.Since(poll.arrived) < min(poll.wait, batchPatience)
-		if !errors.Is(err, admission.ErrNoTurn) || !inTime || !s.gate.AtBlock() || !c.MayWait(admission.Pause) {
-			return err
-		}
-	}
 }
 
 // offerAll takes a turn for every few unsent transfers, so that other clients are served in between. If one

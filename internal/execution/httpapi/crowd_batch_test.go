@@ -46,6 +46,75 @@ func TestBatchesThatAskToWaitOutlastASlowBlockButNotAStuckOne(t *testing.T) {
 	}
 }
 
+// besideSlowBlock makes so many calls a second while a block takes 2.5 s, and returns their replies.
+func (n *node) besideSlowBlock(perSecond int, call func(i int) func() reply) []reply {
+	const block = 2500 * time.Millisecond
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	slow := n.Prefer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { time.Sleep(block) }))
+	calls.Go(func() { slow.ServeHTTP(httptest.NewRecorder(), nil) })
+	replies := make([]reply, perSecond*int(block/time.Millisecond)/1000)
+	for i := range replies {
+		ask := call(i)
+		calls.Go(func() { replies[i] = ask() })
+		time.Sleep(time.Second / time.Duration(perSecond))
+	}
+	return replies
+}
+
+// Each that is refused comes back, and costs the node another call.
+func TestACrowdOfTransfersBesideASlowBlockIsTakenWithOneCallEach(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n, refused := stakedNode(t, nil), 0
+		for _, r := range n.besideSlowBlock(300, func(int) func() reply {
+			transfer, _ := n.sign(nil)
+			return func() reply { return n.post(transfer, "") }
+		}) {
+			if r.status != http.StatusAccepted {
+				refused++
+			}
+		}
+		if refused > 0 {
+			t.Errorf("%d were refused", refused)
+		}
+	})
+}
+
+// Behind a proxy or a processor they all have one address, and so one line.
+func TestABatchDoesNotLoseItsPlaceToItsClientsOtherCalls(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		const readsForEachBatch = 20
+		n := stakedNode(t, nil)
+		replies := n.besideSlowBlock(300, func(i int) func() reply {
+			if i%readsForEachBatch != 0 {
+				return func() reply { return n.get(accountPath(payer)) }
+			}
+			transfer, _ := n.sign(nil)
+			return func() reply { return n.do(http.MethodPost, batchPath+"?wait=1400ms", batchOf(transfer), nil) }
+		})
+		for i := 0; i < len(replies); i += readsForEachBatch {
+			if replies[i].status != http.StatusOK {
+				t.Errorf("batch %d: %s", i/readsForEachBatch, replies[i].body)
+			}
+		}
+	})
+}
+
+// It has seen no block, so it cannot know of an overload. Its clients come straight back, since every other node is slower.
+func TestANodeThatHasJustStartedDelaysTheRefusalsOfACrowd(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := startNode(t, nil)
+		transfer, _ := n.sign(nil)
+		prompt := 0
+		for began := time.Now(); time.Since(began) < pauseFor && prompt <= 3*promptSyncingPerSecond; prompt++ {
+			n.post(transfer, "").wantProblem(http.StatusServiceUnavailable, rest.CodeSyncing)
+		}
+		if prompt < promptSyncingPerSecond || prompt > 3*promptSyncingPerSecond {
+			t.Errorf("it refused %d in a second", prompt)
+		}
+	})
+}
+
 func TestACrowdIsLetGoOnlyAfterTheLongestSilence(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		n := stakedNode(t, func(o *options) { o.poolMax = 10 * crowdTransfersMin })

@@ -68,41 +68,49 @@ const succeeded = "ok"
 
 // endpoint wraps a route's handler in all that the routes share.
 func (s *Server) endpoint(at *route) http.Handler {
-	s.answers.WithLabelValues(at.id, succeeded)
+	answered := s.answers.WithLabelValues(at.id, succeeded)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		c := &call{Call: s.gate.Begin(w, r), w: w, r: r, began: time.Now()}
-		err := s.dispatch(at, c)
-		if err == nil {
-			s.answers.WithLabelValues(at.id, succeeded).Inc()
+		if err := s.dispatch(at, c); err != nil {
+			s.refuse(at, c, err)
 			return
 		}
-		if !c.Metered() {
-			// A request that is wrong from the start waits for a turn too, or it would be the cheapest flood.
-			_ = c.Turn(r.Context(), func() error { return nil })
-		}
-		problem := s.problemOf(at.id, err)
-		if problem.Code == rest.CodeBusy && at.needsChain() && !s.Chain.NamesFinal() {
-			// A client that is told busy keeps to its node, and this one may not catch up for as long as a stall lasts.
-			problem = s.problemOf(at.id, syncing(s.Chain.Status().Syncing))
-		}
-		if problem.Code == rest.CodeSyncing && r.Method == http.MethodPost && !c.streaming {
-			s.pauseIfCrowded(c)
-		}
-		s.answers.WithLabelValues(at.id, string(problem.Code)).Inc()
-		// An EventSource that is answered with an error status closes for good, and it resumes just when a node is starting.
-		resuming := r.Method == http.MethodGet && c.wantsStream() && r.Header.Get("Last-Event-ID") != ""
-		if c.streaming || resuming && problem.Code == rest.CodeSyncing {
-			_ = c.sendEvents(appendEvent(nil, rest.EventProblem, "", problem))
-		}
-		if !c.streaming {
-			writeProblem(w, problem, c.retryAfter)
-		}
+		answered.Inc()
 	})
 }
 
-// pauseIfCrowded is for a node that has fallen behind in an overload. The crowd that it would send away at once would keep it there.
+func (s *Server) refuse(at *route, c *call, err error) {
+	if !c.Metered() {
+		// A request that is wrong from the start waits for a turn too, or it would be the cheapest flood.
+		_ = c.Turn(c.r.Context(), func() error { return nil })
+	}
+	problem := s.problemOf(at.id, err)
+	if problem.Code == rest.CodeBusy && at.needsChain() && !s.Chain.NamesFinal() {
+		// A client that is told busy keeps to its node, and this one may not catch up for as long as a stall lasts.
+		problem = s.problemOf(at.id, s.whySyncing())
+	}
+	if problem.Code == rest.CodeSyncing && c.r.Method == http.MethodPost && !c.streaming {
+		s.pauseIfCrowded(c)
+	}
+	s.answers.WithLabelValues(at.id, string(problem.Code)).Inc()
+	// An EventSource that is answered with an error status closes for good, and it resumes just when a node is starting.
+	resuming := c.r.Method == http.MethodGet && c.wantsStream() && c.r.Header.Get("Last-Event-ID") != ""
+	if c.streaming || resuming && problem.Code == rest.CodeSyncing {
+		_ = c.sendEvents(appendEvent(nil, rest.EventProblem, "", problem))
+	}
+	if !c.streaming {
+		writeProblem(c.w, problem, c.retryAfter)
+	}
+}
+
+// pauseIfCrowded is for a node that is behind. The crowd that it would send away at once would keep it there: the quickest
+// node gets the most calls, and one that has just started cannot know that the network is overloaded.
 func (s *Server) pauseIfCrowded(c *call) {
-	if s.Pool.Throttled() && !s.promptRefusals.Allow() && c.MayWait(admission.Pause) {
+	prompt := s.promptSyncing
+	if s.Pool.Throttled() {
+		prompt = s.promptRefusals
+	}
+	if !prompt.Allow() && c.MayWait(admission.Pause) {
 		await.Sleep(c.r.Context(), pauseFor)
 	}
 }
@@ -208,7 +216,9 @@ func (s *Server) problemOf(call string, err error) *rest.Problem {
 	if problem, ok := errors.AsType[*rest.Problem](err); ok {
 		return problem
 	}
-	if errors.Is(err, mempool.ErrFull) {
+	if errors.Is(err, mempool.ErrFull) && s.Pool.Throttled() {
+		return overloaded()
+	} else if errors.Is(err, mempool.ErrFull) {
 		return rest.NewProblem(rest.CodeBusy,
 			"the mempool is full of transfers that go before this one; this is no verdict, so send it again shortly")
 	}

@@ -30,6 +30,7 @@ func (s *Server) sendTransfer(c *call) error {
 	if problem != nil {
 		return problem
 	}
+	c.WillWait(poll.wait)
 	q, backlogged := &inquiry{wish: wish, subnet: c.Subnet(), given: &transfer, unsent: &transfer}, s.Pool.Backlogged()
 	// A payer who outbids a backlog may share an address with the flood, as behind a processor or a proxy.
 	if suggested := s.Pool.SuggestedFee(); suggested > s.Pool.MinFee() && transfer.Bid() >= suggested {
@@ -53,7 +54,7 @@ func (s *Server) sendTransfer(c *call) error {
 	s.reconsider(c, []*inquiry{q}, nil)
 	if q.unsent != nil {
 		if c.retryAfter = s.Pool.RetryAfter(); c.retryAfter > 0 && s.promptRefusals.Allow() {
-			return rest.NewProblem(rest.CodeBusy, "the network is offered more than it can carry; %s after Retry-After", noVerdict)
+			return overloaded()
 		}
 	}
 	// A client who is told no news comes straight back, and a flood of those takes the processor from the
@@ -172,6 +173,10 @@ func submittedCode(status rest.TransferStatus) int {
 }
 
 const noVerdict = "this is no verdict, so send the same transfer again"
+
+func overloaded() *rest.Problem {
+	return rest.NewProblem(rest.CodeBusy, "the network is offered more than it can carry; %s after Retry-After", noVerdict)
+}
 
 // poolRefusal says what a client can do about the pool's answer, if that was a refusal.
 func (s *Server) poolRefusal(id wire.Hash, err error) error {

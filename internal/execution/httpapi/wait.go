@@ -27,6 +27,8 @@ const (
 	// In an overload so many refusals a second are given at once, which is all of them unless clients ignore Retry-After or
 	// crowd one node. A refusal costs as much as a transfer, since most of both is HTTP, and only delay makes them fewer.
 	promptRefusalsPerSecond = 20
+	// promptSyncingPerSecond is the same for a syncing node that knows of no overload. So many take 3% of a core.
+	promptSyncingPerSecond = 500
 	// transfersPerTurn keeps each turn of a batch to a few milliseconds.
 	transfersPerTurn = 128
 )

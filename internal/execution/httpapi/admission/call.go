@@ -13,6 +13,8 @@ const (
 	patience = time.Second
 	// overdueMax is how much longer a call waits that is next in line. Only a node whose workers are stuck needs it all.
 	overdueMax = 4 * patience
+	// waitersPatience is for a call whose client has asked to wait. It is about twice what a full block takes on a busy core.
+	waitersPatience = 3 * patience
 	// crowdedLineMax is how many of a client's calls may wait for a turn when it has no room to spare.
 	crowdedLineMax = 256
 )
@@ -48,6 +50,8 @@ type Call struct {
 	metered bool
 	rank    rank
 	kept    int
+	// waitsUntil is when its client has had enough of waiting for turns. See [Call.WillWait].
+	waitsUntil time.Time
 }
 
 // Begin counts a request of [Gate.Serve] against its client.
@@ -96,15 +100,31 @@ func (c *Call) turn(ctx context.Context, j *job) error {
 	turns := c.gate.turns
 	turns.add(&c.client.time, c.rank, j)
 	done, err := j.await(patient)
-	if !done && ctx.Err() == nil && turns.promote(j) {
-		ctx, cancel := context.WithTimeout(ctx, overdueMax)
-		defer cancel()
-		done, err = j.await(ctx)
+	if !done && ctx.Err() == nil {
+		if more := turns.promote(j, c.stillWaits()); more > 0 {
+			ctx, cancel := context.WithTimeout(ctx, more)
+			defer cancel()
+			done, err = j.await(ctx)
+		}
 	}
 	if done {
 		return err
 	}
 	return turns.withdraw(j)
+}
+
+// WillWait says that the client has asked to wait so long for its answer. The call then outlasts a slow block, since a place
+// in line costs nothing, and a refusal brings the client back. A batch may come back as a call for each of its transfers.
+func (c *Call) WillWait(wait time.Duration) {
+	c.waitsUntil = time.Now().Add(min(wait, waitersPatience))
+}
+
+// stillWaits returns how much longer the call may stay in line for that reason.
+func (c *Call) stillWaits() time.Duration {
+	if left := time.Until(c.waitsUntil); left > 0 && c.MayWait(Pause) {
+		return left
+	}
+	return 0
 }
 
 // Subnet names the client's subnet, the same in every run.

@@ -18,4 +18,5 @@
 // A refusal costs the node nearly as much as a cheap answer, since most of both is HTTP. So a call
 // is refused only after it has stood aside for a second, which bounds the refusals of each connection. For the same
 // reason the transfers that have waited so long are taken, and not refused, if they are few enough to share one turn (joint.go).
+// And a call whose client has asked to wait stays in line for a while longer, ahead of that client's newer calls.
 package admission

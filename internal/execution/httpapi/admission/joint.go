@@ -45,37 +45,38 @@ func (w *Joint[Item]) run(jobs []*job) {
 	w.work(all)
 }
 
-// promote makes a job urgent that has waited too long, if one turn could do all that are waiting with it. The node is
-// then slow rather than crowded, and that turn costs less than their refusals would. It reports whether it did.
+// promote is for a job that has waited too long, and returns how much longer it may. It becomes urgent if one turn could do
+// all that are waiting with it. The node is then slow rather than crowded, and that turn costs less than their refusals would.
+// Or else it goes ahead of its client's newer calls, for as long as that client still waits.
 // Otherwise the job leaves the line at once, or others that time out with it would count it, and be refused in vain.
-func (t *turns) promote(j *job) bool {
+func (t *turns) promote(j *job, stillWaits time.Duration) time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if j.joint == nil || j.entry == nil {
-		return false
+	if j.entry == nil {
+		return 0
 	}
-	crowded := t.jointItems > j.joint.room()
-	if t.remove(j); crowded {
-		j.done <- ErrNoTurn
-		return false
+	few := j.joint != nil && t.jointItems <= j.joint.room()
+	switch t.remove(j); {
+	case few:
+		t.line(j, urgent)
+		return overdueMax
+	case stillWaits > 0:
+		t.line(j, min(j.rank, overdue))
+		return stillWaits
 	}
-	j.overdue = true
-	t.line(j, urgent)
-	return true
+	j.done <- ErrNoTurn
+	return 0
 }
 
 // gather takes out of line the jobs that can share the first's turn: its client's, and those of clients whose own
-// turns are near. It returns them with the first, and how many items they have. Beside a late block a turn is
-// one call's, unless that is overdue.
+// turns are near. It returns them with the first, and how many items they have. It does so beside a late block too,
+// since a transfer that shares a turn costs a fraction of the call in which it would come back.
 func (t *turns) gather(first *job) (jobs []*job, count int) {
 	if jobs, count = []*job{first}, max(first.count, 1); first.joint == nil {
 		return jobs, count
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.late(t.workers-1) && !first.overdue {
-		return jobs, count
-	}
 	left := gatherSearchMax
 	take := func(s *timeShare) {
 		for r := range ranks {

@@ -60,6 +60,7 @@ type rank int
 const (
 	urgent rank = iota // It alone does not give way to a late block.
 	favored
+	overdue // Those that came after it can better afford to wait, or to be refused.
 	ordinary
 	ranks
 )
@@ -74,8 +75,11 @@ type timeShare struct {
 // subnetTime is what a subnet's clients have used together. Its level is to them what [turns.level] is to subnets.
 type subnetTime struct{ used, level time.Duration }
 
-func (s *timeShare) len() int {
-	return s.lines[urgent].Len() + s.lines[favored].Len() + s.lines[ordinary].Len()
+func (s *timeShare) len() (count int) {
+	for r := range ranks {
+		count += s.lines[r].Len()
+	}
+	return count
 }
 
 type job struct {
@@ -84,12 +88,10 @@ type job struct {
 	joint jointWork
 	items any
 	count int // Of items.
-	// overdue is set once [turns.promote] has spared it a refusal.
-	overdue bool
 
 	done  chan error
 	share *timeShare
-	line  *list.List
+	rank  rank
 	entry *list.Element // Nil once it has left the line.
 }
 
@@ -119,8 +121,8 @@ func (t *turns) add(s *timeShare, r rank, j *job) {
 
 // line requires mu.
 func (t *turns) line(j *job, r rank) {
-	j.line, t.waiting[j.share] = &j.share.lines[r], struct{}{}
-	j.entry, t.jointItems = j.line.PushBack(j), t.jointItems+j.count
+	j.rank, t.waiting[j.share] = r, struct{}{}
+	j.entry, t.jointItems = j.share.lines[r].PushBack(j), t.jointItems+j.count
 	t.hire()
 }
 
@@ -234,7 +236,7 @@ func (t *turns) next(others int) *job {
 	if late && least.lines[urgent].Len() == 0 {
 		t.trickle.Allow()
 	}
-	first := cmp.Or(least.lines[urgent].Front(), least.lines[favored].Front(), least.lines[ordinary].Front())
+	first := cmp.Or(least.lines[urgent].Front(), least.lines[favored].Front(), least.lines[overdue].Front(), least.lines[ordinary].Front())
 	j, _ := first.Value.(*job)
 	t.remove(j)
 	return j
@@ -253,7 +255,7 @@ func (t *turns) wake() {
 }
 
 func (t *turns) remove(j *job) {
-	j.line.Remove(j.entry)
+	j.share.lines[j.rank].Remove(j.entry)
 	t.jointItems -= j.count
 	if j.entry = nil; j.share.len() == 0 {
 		delete(t.waiting, j.share)
