@@ -42,11 +42,16 @@ type connection struct {
 	address netip.Addr
 	peer    *client // The client at address, which may be a proxy.
 	account *account
+	// begun is the start of a request that came before the connection had room. It is read first.
+	begun []byte
 	// awaitSent, unless nil, returns when the kernel has sent all that was written. Until then unsent is set.
 	awaitSent func() error
 	unsent    atomic.Bool
 	// asked says that some of a request has come since the last answer.
 	asked atomic.Bool
+	// awaitsNext says that net/http is waiting for the first bytes of a request, and holdsNone that it has none of them yet.
+	// It may have had some with the last request, and that one's connection cannot be begun again.
+	awaitsNext, holdsNone atomic.Bool
 	// served says that there has been an answer.
 	served atomic.Bool
 	// handled says that the present call's headers have all come, and late that they did not in time.
@@ -59,11 +64,18 @@ type connection struct {
 	end   context.CancelFunc
 }
 
+// SetReadDeadline is the only sign that net/http gives of that wait, for which alone it allows idleTimeout.
+func (c *connection) SetReadDeadline(at time.Time) error {
+	c.awaitsNext.Store(time.Until(at) > idleTimeout/2)
+	return c.Conn.SetReadDeadline(at)
+}
+
 func (c *connection) Read(into []byte) (int, error) {
+	c.holdsNone.Store(c.awaitsNext.Load() && len(into) == readBufferBytes)
 	if c.account.stage.Load() == refused {
 		return 0, net.ErrClosed
 	}
-	count, err := c.Conn.Read(into)
+	count, err := c.readSocket(into)
 	if err != nil && c.account.stage.Load() == unanswered {
 		count, err = readLate(c.Conn, into, count, err)
 	}
@@ -74,10 +86,19 @@ func (c *connection) Read(into []byte) (int, error) {
 	}
 	if count > 0 {
 		c.asked.Store(true)
+		c.holdsNone.Store(false)
 		cost := count*bytesPerByte + bytes.Count(into[:count], []byte{'\n'})*bytesPerLine
 		c.gate.memory.received(c.account, &c.peer.memory, cost, len(into) <= readBufferBytes)
 	}
 	return count, err
+}
+
+func (c *connection) readSocket(into []byte) (int, error) {
+	if count := copy(into, c.begun); count > 0 {
+		c.begun = c.begun[count:]
+		return count, nil
+	}
+	return c.Conn.Read(into)
 }
 
 // readLate follows a read that gave count and err. A deadline is for a client that is slow, but passes too while the node
@@ -144,7 +165,8 @@ func (c *connection) Close() (err error) {
 		c.ending.Unlock()
 		if c.account.stage.Load() == refused && !c.unsent.Load() {
 			asked := c.asked.Load()
-			c.gate.refusals.turnAway(&leaver{Conn: c.Conn, asked: asked, idle: c.served.Load() && !asked, late: c.late.Load()})
+			idle := c.served.Load() && !asked
+			c.gate.refusals.turnAway(&leaver{Conn: c.Conn, asked: asked, idle: idle, mayReturn: idle && c.holdsNone.Load(), late: c.late.Load()})
 			return
 		}
 		if socket, isTCP := c.Conn.(*net.TCPConn); isTCP && c.unsent.Load() {
@@ -166,16 +188,24 @@ func (e entrance) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	if s, returned := socket.(returner); returned {
+		return e.gate.admit(s.Conn, s.begun), nil
+	}
+	return e.gate.admit(socket, nil), nil
+}
+
+func (g *Gate) admit(socket net.Conn, begun []byte) *connection {
 	address, _ := parseAddress(socket.RemoteAddr().String()) // Whatever is not IP shares the zero address.
-	c := &connection{Conn: socket, gate: e.gate, address: address, peer: e.gate.clientAt(address)}
+	c := &connection{Conn: socket, gate: g, address: address, peer: g.clientAt(address), begun: begun}
+	c.asked.Store(len(begun) > 0)
 	if socket, isTCP := socket.(*net.TCPConn); isTCP {
 		_ = socket.SetWriteBuffer(sendBufferBytes)
 		c.awaitSent = watchSending(socket)
 	}
 	c.ended, c.end = context.WithCancel(context.Background())
 	c.account = &account{evict: c.evict}
-	e.gate.memory.open(c.account, &c.peer.memory)
-	return c, nil
+	g.memory.open(c.account, &c.peer.memory)
+	return c
 }
 
 type connectionKey struct{}

@@ -109,7 +109,8 @@ func New(config Config) *Gate {
 	return &Gate{
 		config: config, clients: clients, subnets: subnets,
 		memory: newMemory(config.budget), turns: calls, chores: newTurns(1),
-		refusals: &refusals{answer: config.NoRoom, lateAnswer: config.TooSlow}, sharedReads: newReads(sharedReadsPerSecond),
+		refusals:    &refusals{answer: config.NoRoom, lateAnswer: config.TooSlow, returns: newReturns()},
+		sharedReads: newReads(sharedReadsPerSecond),
 	}
 }
 
@@ -128,6 +129,7 @@ func (g *Gate) Serve(ctx context.Context, handler http.Handler, listeners ...net
 
 		DisableGeneralOptionsHandler: true, // It would answer "OPTIONS *" without a turn.
 	}
+	listeners = append(slices.Clip(listeners), g.refusals.returns)
 	failed := make(chan error, len(listeners))
 	for _, listener := range listeners {
 		go func() { failed <- server.Serve(entrance{listener, g}) }()

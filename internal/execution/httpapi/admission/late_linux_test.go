@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -88,6 +89,42 @@ func TestACallerThatCannotBeWaitedForIsToldBusyBeforeItAsks(t *testing.T) {
 			t.Errorf("it was let go after %v: %v", time.Since(began), err)
 		}
 	})
+}
+
+// There is room for two connections, and three clients call in turn. So each finds that it has lost its room.
+func TestAnIdleConnectionThatHasLostItsRoomIsServedIfThereIsRoomWhenItAsks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		door := serveWithin(t, 3*connectionBytes-1)
+		callers := make([]net.Conn, 3)
+		for i := range 4 * len(callers) {
+			if i < len(callers) {
+				callers[i] = door.connect(t)
+			}
+			// The later requests are longer than what is read before a connection is let in again.
+			if _, err := io.WriteString(callers[i%len(callers)], strings.Replace(aRequest, "/", "/"+strings.Repeat("x", 200*i), 1)); err != nil {
+				t.Fatal(err)
+			}
+			wantStatus(t, callers[i%len(callers)], http.StatusOK)
+			synctest.Wait()
+		}
+	})
+}
+
+// What net/http had read went with its buffers, and the rest must not be taken for a request.
+func TestAConnectionThatLostItsRoomInTheMiddleOfAPipelinedRequestIsToldBusy(t *testing.T) {
+	for sent := 1; sent < len(aRequest); sent++ {
+		synctest.Test(t, func(t *testing.T) {
+			door := serveWithin(t, 2*connectionBytes-1)
+			caller := door.connect(t)
+			_, _ = io.WriteString(caller, aRequest+aRequest[:sent])
+			wantStatus(t, caller, http.StatusOK)
+			synctest.Wait()
+			_ = door.connect(t).Close()
+			synctest.Wait()
+			_, _ = io.WriteString(caller, aRequest[sent:])
+			wantStatus(t, caller, http.StatusTooManyRequests)
+		})
+	}
 }
 
 func TestHeadersThatTakeTooLongAreToldBusy(t *testing.T) {

@@ -20,8 +20,11 @@ const (
 //
 // To write the answer and close would not do. Some clients take an answer that comes before its request for an error, and
 // a socket that is closed with bytes unread is reset, which can destroy the answer on its way.
+//
+// One that was idle is let in again if it asks. Its client would only connect again, and at the limit half of all calls would be such.
 type refusals struct {
 	answer, lateAnswer func() []byte
+	returns            *returns
 	running            sync.WaitGroup
 
 	mu      sync.Mutex
@@ -34,6 +37,8 @@ type leaver struct {
 	net.Conn
 	// asked says that some of a request has come, and idle that none has since the last answer.
 	asked, idle bool
+	// mayReturn says that the next byte will be the first of a request.
+	mayReturn bool
 	// late says that it had room, but its headers did not come in time.
 	late bool
 	// hurried is set once it may wait no more.
@@ -65,20 +70,25 @@ func (r *refusals) turnAway(l *leaver) {
 	_ = l.SetReadDeadline(time.Now().Add(limit))
 	entry := r.sockets.PushBack(l)
 	r.running.Go(func() {
-		r.tell(l)
-		_ = l.Close()
+		begun := r.tell(l)
 		r.mu.Lock()
-		defer r.mu.Unlock()
 		r.sockets.Remove(entry)
+		r.mu.Unlock()
+		if begun == nil || !r.returns.letIn(returner{l.Conn, begun}) {
+			_ = l.Close()
+		}
 	})
 }
 
 // tell answers a new connection that is hurried even if it has not asked: it is about to, and most clients read only after that.
-func (r *refusals) tell(l *leaver) {
+// It tells one that may return nothing, and returns the start of its request, if that comes.
+func (r *refusals) tell(l *leaver) (begun []byte) {
 	unread := make([]byte, 1<<10)
 	if !l.asked {
-		if _, err := l.Read(unread); err != nil && (l.idle || !l.hurried.Load()) {
-			return
+		if count, err := l.Read(unread); l.mayReturn && count > 0 {
+			return unread[:count]
+		} else if err != nil && (l.idle || !l.hurried.Load()) {
+			return nil
 		}
 		r.awaitRest(l)
 	}
@@ -94,6 +104,7 @@ func (r *refusals) tell(l *leaver) {
 	for rest := io.LimitReader(l, drainBytesMax); err == nil; {
 		_, err = rest.Read(unread)
 	}
+	return nil
 }
 
 // awaitRest gives a request that has just begun the time to end.
@@ -115,5 +126,6 @@ func (r *refusals) stop() {
 		_ = entry.Value.(net.Conn).Close()
 	}
 	r.mu.Unlock()
+	_ = r.returns.Close()
 	r.running.Wait()
 }
