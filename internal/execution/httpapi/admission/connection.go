@@ -177,13 +177,20 @@ func (c *connection) Close() (err error) {
 	return err
 }
 
+// acceptsAtOnce connections are accepted before whatever else is ready runs, so that a burst does not crowd the scheduler's queue.
+// With one at a time, a starved node would leave thousands in the kernel's, where a new payment waits behind those that have given up.
+const acceptsAtOnce = 32
+
 type entrance struct {
 	net.Listener
-	gate *Gate
+	gate     *Gate
+	accepted int
 }
 
-func (e entrance) Accept() (net.Conn, error) {
-	runtime.Gosched() // As before a turn: a burst of connections must not crowd the scheduler's queue.
+func (e *entrance) Accept() (net.Conn, error) {
+	if e.accepted++; e.accepted%acceptsAtOnce == 0 {
+		runtime.Gosched()
+	}
 	socket, err := e.Listener.Accept()
 	if err != nil {
 		return nil, err

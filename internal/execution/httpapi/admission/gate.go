@@ -132,7 +132,7 @@ func (g *Gate) Serve(ctx context.Context, handler http.Handler, listeners ...net
 	listeners = append(slices.Clip(listeners), g.refusals.returns)
 	failed := make(chan error, len(listeners))
 	for _, listener := range listeners {
-		go func() { failed <- server.Serve(entrance{listener, g}) }()
+		go func() { failed <- server.Serve(&entrance{Listener: listener, gate: g}) }()
 	}
 	var err error
 	select {

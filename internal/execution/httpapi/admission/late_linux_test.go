@@ -6,8 +6,10 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -127,6 +129,33 @@ func TestAConnectionThatLostItsRoomInTheMiddleOfAPipelinedRequestIsToldBusy(t *t
 	}
 }
 
+// In a starved process each pass of the scheduler's queue takes milliseconds, and clients give up after a second or two.
+func TestABurstOfConnectionsIsAcceptedInAFewPassesOfTheScheduler(t *testing.T) {
+	const burst = 512
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	door := make(arrivals, burst)
+	for range burst {
+		_, socket := net.Pipe()
+		door <- socket
+	}
+	var passes atomic.Int64
+	var other sync.WaitGroup
+	other.Go(func() {
+		for ; len(door) > 0; runtime.Gosched() {
+			passes.Add(1)
+		}
+	})
+	in := &entrance{Listener: door, gate: gateFor(t, burst)}
+	for range burst {
+		if _, err := in.Accept(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if other.Wait(); passes.Load() == 0 || passes.Load() > burst/4 {
+		t.Errorf("other work ran %d times meanwhile", passes.Load())
+	}
+}
+
 func TestHeadersThatTakeTooLongAreToldBusy(t *testing.T) {
 	for sent := range len(aRequest) {
 		for _, served := range []bool{false, true} {
@@ -157,7 +186,7 @@ func TestAnEvictionThatComesLateLeavesTheRefusalItsTime(t *testing.T) {
 		defer g.refusals.stop()
 		door := make(arrivals, 1)
 		caller := door.connect(t)
-		conn, err := entrance{door, g}.Accept()
+		conn, err := (&entrance{Listener: door, gate: g}).Accept()
 		if err != nil {
 			t.Fatal(err)
 		}
