@@ -35,13 +35,17 @@ type Range struct{ Min, Max time.Duration }
 type Rule struct {
 	Targets map[int]bool
 	Layers  Layer
-	// Loss is the share of segments lost to and from any target. If it is zero the
+	// Loss is the share of segments lost to and from any target. If it and Jitter are zero the
 	// rule is a partition: nothing passes between the targets and the rest or, with
 	// OneWay, nothing from the rest to the targets.
 	Loss   float64
 	OneWay bool
 	// Burst, unless zero, loses that share of the time in stretches this long. Only packets can be lost so.
 	Burst time.Duration
+	// Jitter holds each packet to and from a target up by a random part of that share of its link's delay. Streams are spared.
+	// A packet waits for the one before it, as in a queue, unless Reorder lets it pass.
+	Jitter  float64
+	Reorder bool
 
 	bites atomic.Int64
 }
@@ -69,7 +73,7 @@ func (r *Rule) cuts(p path) bool {
 	if !r.touches(p) {
 		return false
 	}
-	if r.Loss > 0 {
+	if r.Loss > 0 || r.Jitter > 0 {
 		return r.Loss >= 1
 	}
 	return r.Targets[p.from] != r.Targets[p.to] && (r.Targets[p.to] || !r.OneWay)

@@ -26,6 +26,8 @@ type packets struct {
 	ports  map[netip.AddrPort]port
 	flying byDue
 	sent   uint64
+	// lastDue is when the last packet that jitter held up will have crossed each path.
+	lastDue map[path]time.Time
 	tally
 }
 
@@ -63,8 +65,29 @@ func (w *packets) send(now time.Time, p path, delay time.Duration, sent packet) 
 		w.lost++
 		return
 	}
-	sent.due, sent.order, sent.to, sent.passed = now.Add(delay), w.sent, p.to, p.layer == 0 || !w.keepsLineOf(p.to)
+	sent.due, sent.order, sent.to, sent.passed = w.jitter(p, now.Add(delay), delay), w.sent, p.to, p.layer == 0 || !w.keepsLineOf(p.to)
 	heap.Push(&w.flying, sent)
+}
+
+// jitter returns when a packet will really have crossed its path.
+func (w *packets) jitter(p path, due time.Time, delay time.Duration) time.Time {
+	for _, r := range w.inForce.Load().rules {
+		if r.Jitter == 0 || !r.touches(p) {
+			continue
+		}
+		r.bites.Add(1)
+		if due = due.Add(time.Duration(rand.Float64() * r.Jitter * float64(delay))); r.Reorder {
+			continue
+		}
+		if w.lastDue == nil {
+			w.lastDue = map[path]time.Time{}
+		}
+		if last := w.lastDue[p]; last.After(due) {
+			due = last
+		}
+		w.lastDue[p] = due
+	}
+	return due
 }
 
 // land delivers the packets that are due.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 )
@@ -103,6 +104,30 @@ func TestLossTakesItsShareOfATargetsPacketsSinglyOrInBursts(t *testing.T) {
 		}
 		if math.Abs(lost/count-share) > 0.01 || math.Abs(lost/runs/wantRun-1) > 0.15 || (alike == count) != (burst > 0) {
 			t.Errorf("bursts of %v lost %.3f, %.1f at a time, and two senders fared alike %d times", burst, lost/count, lost/runs, alike)
+		}
+	}
+}
+
+func TestJitterHoldsPacketsUpByAShareOfTheDelayAndReordersThemOnlyIfAsked(t *testing.T) {
+	const count, most = 1000, packetDelay / 2
+	for _, reorder := range []bool{false, true} {
+		w, took, newest, overtaken := threeHosts(), []time.Duration{}, uint64(0), 0
+		w.Impose(&Rule{Targets: map[int]bool{1: true}, Layers: Engine, Jitter: 0.5, Reorder: reorder})
+		sentAt := func(order uint64) time.Time { return packetsBegin.Add(time.Duration(order) * most / 2) }
+		for i := range uint64(count) {
+			w.launch(sentAt(i+1), segment(0, dialledFrom, 1, enginePort))
+		}
+		w.land(packetsBegin.Add(time.Hour), func(p packet) {
+			if took, newest = append(took, p.due.Sub(sentAt(p.order))-packetDelay), max(newest, p.order); p.order < newest {
+				overtaken++
+			}
+		})
+		least, greatest := slices.Min(took), slices.Max(took)
+		if len(took) != count || least < 0 || least > most/10 || greatest < most*9/10 || greatest > most || (overtaken > 0) != reorder {
+			t.Errorf("reorder is %t: %d came, from %v to %v late, and %d were overtaken", reorder, len(took), least, greatest, overtaken)
+		}
+		if !w.passes(packetsBegin, segment(0, dialledFrom, 2, enginePort)) {
+			t.Error("a packet between other nodes was held up")
 		}
 	}
 }

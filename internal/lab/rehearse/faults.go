@@ -101,7 +101,7 @@ func (r *run) playFault(ctx, overtime context.Context, index int) {
 	}
 	lasting, undo := context.WithCancel(overtime)
 	var strikes sync.WaitGroup
-	if f.Action == scenario.Partition || f.Action == scenario.Loss {
+	if f.Action.HarmsLinks() {
 		strikes.Go(func() { f.harmLinks(lasting) })
 	}
 	if f.Action == scenario.Strangers {
@@ -241,7 +241,7 @@ func (f *fault) strike(ctx context.Context, n *node) {
 		<-ctx.Done()
 	case scenario.SlowEngine:
 		f.slow(ctx, n)
-	case scenario.Partition, scenario.Loss, scenario.Strangers, scenario.Dust, scenario.Churn, scenario.Postpone, scenario.Sleep:
+	case scenario.Partition, scenario.Loss, scenario.Jitter, scenario.Strangers, scenario.Dust, scenario.Churn, scenario.Postpone, scenario.Sleep:
 	case scenario.Flood:
 		f.keepOrdered(ctx, n)
 		f.rename(n)
@@ -409,6 +409,9 @@ func (f *fault) order(n *node) faulty.Order {
 // harmLinks runs on every host, since a connection is shaped where it was dialled.
 func (f *fault) harmLinks(ctx context.Context) {
 	rule := &link.Rule{Targets: map[int]bool{}, Loss: f.Share, Burst: f.Burst.Duration, OneWay: f.OneWay}
+	if f.Action == scenario.Jitter {
+		rule.Loss, rule.Jitter, rule.Reorder = 0, f.Share, f.Reorder
+	}
 	for _, target := range f.targets {
 		rule.Targets[target] = true
 	}

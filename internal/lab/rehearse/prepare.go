@@ -213,7 +213,7 @@ func (r *run) gossipRange() link.Range {
 func (r *run) proxied() bool {
 	shaped := r.gossipRange().Max > 0 || r.plan.Network.Bandwidth.BitsPerSecond > 0
 	return r.Stage == nil && r.TCP == "" && (!r.RealDelay && shaped || slices.ContainsFunc(r.plan.Faults, func(f scenario.Fault) bool {
-		return f.Action == scenario.Partition || f.Action == scenario.Loss
+		return f.Action.HarmsLinks()
 	}))
 }
 

@@ -24,8 +24,8 @@ type hosts struct {
 // checkTCP refuses what cannot be played with these links.
 func (r *run) checkTCP() error {
 	switch {
-	case r.TCP == "" && slices.ContainsFunc(r.Scenario.Faults, func(f scenario.Fault) bool { return f.Burst.Duration > 0 }):
-		return errors.New("a burst of loss takes packets, so it needs real TCP: rehearse with --tcp cubic")
+	case r.TCP == "" && slices.ContainsFunc(r.Scenario.Faults, func(f scenario.Fault) bool { return f.Burst.Duration > 0 || f.Action == scenario.Jitter }):
+		return errors.New("jitter and bursts of loss strike packets, so they need real TCP: rehearse with --tcp cubic")
 	case r.TCP != "" && (r.manyHosts() || r.RealDelay || r.Stage != nil):
 		return errors.New("--tcp makes its own network on one machine, so it goes with neither --hosts nor --real-delay")
 	case r.TCP != "" && strangersIn(r.plan.Faults) > 0:

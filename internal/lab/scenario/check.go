@@ -141,7 +141,12 @@ func (s *Scenario) checkFault(r *rules, f *Fault) {
 	}
 	setting("age", Restore, f.Age.Duration != 0, f.Age.Duration > 0, "a duration above 0")
 	setting("one_way", Partition, f.OneWay, true, "")
-	setting("share", Loss, f.Share != 0, f.Share > 0 && f.Share <= 1, "above 0 and at most 1")
+	shared := Loss
+	if f.Action == Jitter {
+		shared = Jitter
+	}
+	setting("reorder", Jitter, f.Reorder, true, "")
+	setting("share", shared, f.Share != 0, f.Share > 0 && f.Share <= 1, "above 0 and at most 1")
 	setting("burst", Loss, f.Burst.Duration != 0, f.Burst.Duration >= 0, "a duration above 0")
 	shifted := ClockSkew
 	if f.Action.Postpones() {
@@ -191,7 +196,7 @@ func (s *Scenario) checkPostponement(r *rules, f *Fault) {
 // partsOf lists the values of `part` that mean something for an action.
 func partsOf(a Action) (parts []Part, known bool) {
 	switch a {
-	case Kill, Pause, PowerLoss, Wipe, Restore, Corrupt, Partition, Loss, ClockSkew, DiskFull, Flood:
+	case Kill, Pause, PowerLoss, Wipe, Restore, Corrupt, Partition, Loss, Jitter, ClockSkew, DiskFull, Flood:
 		return []Part{Both, Engine, Consensus}, true
 	case SlowEngine, StopMining, RivalTerminals, Upgrade, WithholdTerminal:
 		return []Part{Both, Engine}, true

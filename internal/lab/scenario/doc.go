@@ -80,6 +80,7 @@
 //	corrupt                  a kill that flips 20 bits of chain data; if the process says "store is corrupt", that store is deleted
 //	partition (one_way)      nothing passes between the targets and the rest or, one way, to the targets; clients reach both sides
 //	loss (share, burst)      that share of segments is resent after a round trip and 200 ms; on real TCP it is lost, in stretches of burst
+//	jitter (share, reorder)  on real TCP, each packet is late by up to that share of its link's delay; with reorder, others may pass it
 //	clock_skew (by)          the clock is stepped, as by "-8760h", and restarts count as reboots; stake over 2 s off counts as down
 //	disk_full                writes of chain data fail, and the process is restarted every 2 s
 //	slow_engine (factor)     the engine runs for 5 ms in each factor × 5 ms

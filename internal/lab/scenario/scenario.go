@@ -107,6 +107,7 @@ const (
 	Corrupt          Action = "corrupt"
 	Partition        Action = "partition"
 	Loss             Action = "loss"
+	Jitter           Action = "jitter"
 	ClockSkew        Action = "clock_skew"
 	DiskFull         Action = "disk_full"
 	SlowEngine       Action = "slow_engine"
@@ -149,15 +150,19 @@ type Fault struct {
 	Age Duration `toml:"age"`
 	// OneWay plays nodes that are heard and hear nothing. It is off because a partition usually cuts both ways. Turn it on
 	// to test what a deaf node serves. Nothing was measured, and it has no journal entry.
-	OneWay bool     `toml:"one_way"`
-	Share  float64  `toml:"share"`
-	Burst  Duration `toml:"burst"`
-	By     Duration `toml:"by"`
-	Factor float64  `toml:"factor"`
-	Count  int      `toml:"count"`
-	Tactic string   `toml:"tactic"`
-	Rate   float64  `toml:"rate"`
+	OneWay  bool     `toml:"one_way"`
+	Share   float64  `toml:"share"`
+	Burst   Duration `toml:"burst"`
+	Reorder bool     `toml:"reorder"`
+	By      Duration `toml:"by"`
+	Factor  float64  `toml:"factor"`
+	Count   int      `toml:"count"`
+	Tactic  string   `toml:"tactic"`
+	Rate    float64  `toml:"rate"`
 }
+
+// HarmsLinks reports whether the action strikes the targets' links, and not their processes.
+func (a Action) HarmsLinks() bool { return a == Partition || a == Loss || a == Jitter }
 
 // Pays reports whether the action only sends its targets transfers.
 func (a Action) Pays() bool { return a == Dust || a == Churn }
