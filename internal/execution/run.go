@@ -305,6 +305,7 @@ func (n *node) assemble(context.Context) (err error) {
 		NextProposalMs: n.engine.NextProposalMs, Shadowed: n.shadowed, Mined: n.chain.RecentTransfer, PossibleHolders: n.possibleHolders,
 		Behind:    n.behind,
 		FarBehind: func() bool { return n.engine.FarBehind() || n.syncer.FarBehind() },
+		AtHead:    func() bool { return n.chain.Status().Syncing.IsZero() },
 		Hubs:      n.engine.Hubs,
 		Slow:      func() bool { return n.engine.Slow() || tuning.UnderPressure() }, Backlogged: n.relayCanWait,
 		AtBlock: func() bool { return n.api.AtBlock() || n.templates.Load() > 0 || len(n.peers.Waiting()) > 0 },

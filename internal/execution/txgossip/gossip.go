@@ -69,6 +69,8 @@ type Config struct {
 	Behind func() bool
 	// FarBehind reports whether the node is far behind finality, and so takes no transfers from peers. It may be nil.
 	FarBehind func() bool
+	// AtHead reports whether the node serves its head. It may be nil.
+	AtHead func() bool
 	// Slow reports whether the node is short of processor time, and so should send fewer messages. It may be nil.
 	Slow func() bool
 	// Backlogged reports whether the network is offered more than it can carry. It may be nil.
@@ -262,6 +264,7 @@ func (r *Gossip) sender(id p2p.PeerID) *sender {
 
 func (r *Gossip) beat() {
 	behind, farBehind, lasts := r.behind(), r.farBehind(), r.beatLasts()
+	atHead := r.config.AtHead == nil || r.config.AtHead()
 	r.mu.Lock()
 	forwards, busy := r.router.Forwards(r.nowMs()), r.router.Busy()
 	r.mu.Unlock()
@@ -274,8 +277,9 @@ func (r *Gossip) beat() {
 	}
 	r.mu.Lock()
 	r.router.SetBeatMs(uint64(lasts.Milliseconds()))
-	r.router.SetBehind(behind)
+	r.router.SetBehind(r.router.IsReturning(r.nowMs(), atHead) || behind)
 	r.router.SetFarBehind(farBehind)
+	r.router.SetClogged(func(id plumtree.Peer) bool { return r.config.Host.IsClogged(p2p.PeerID(id)) })
 	out, _ := r.router.Beat(r.nowMs())
 	r.mu.Unlock()
 	r.send(out)

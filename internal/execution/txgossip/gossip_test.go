@@ -44,6 +44,7 @@ type node struct {
 	outboxed        atomic.Int64
 	hubs            atomic.Value // An [engineapi.Hubs].
 	isBehind        atomic.Bool
+	isSyncing       atomic.Bool
 	isSlow, atBlock atomic.Bool
 }
 
@@ -80,7 +81,7 @@ func newNodeOn(t *testing.T, fs vfs.FS, config p2p.Config, legacy bool) *node {
 			hubs, _ := n.hubs.Load().(engineapi.Hubs)
 			return hubs
 		},
-		Slow: n.isSlow.Load, AtBlock: n.atBlock.Load,
+		Slow: n.isSlow.Load, AtBlock: n.atBlock.Load, AtHead: func() bool { return !n.isSyncing.Load() },
 		Behind: n.isBehind.Load, Shadowed: func() (bool, []p2p.PeerID) { return legacy, nil }, Mined: func(wire.Hash) *ledger.Transfer { return nil },
 	})
 	p2ptest.Start(t, p.Run)

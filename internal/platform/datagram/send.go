@@ -31,6 +31,8 @@ const (
 	// A link whose datagrams have been behind its writes for behindMax, and which TCP outruns, rests on TCP alone.
 	behindMax = 2 * time.Second
 	restLasts = 3 * time.Second
+	// clogsAfter is about a round trip of a long link, which is how long a burst may wait for the window of a sound one.
+	clogsAfter = time.Second
 )
 
 // sender is a [Conn]'s outgoing half. Its offsets count from the stream's first byte.
@@ -58,6 +60,10 @@ type sender struct {
 	share       *rate.Limiter
 	behindSince time.Duration // Zero unless datagrams are behind.
 	restsUntil  time.Duration
+
+	mark     uint64 // What had been written at markedAt.
+	markedAt time.Duration
+	clogged  bool
 }
 
 // A chunk is a write, or several small ones.
@@ -127,6 +133,27 @@ func (c *Conn) Rest() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.restsUntil = max(c.restsUntil, c.endpoint.now()+restLasts)
+}
+
+// IsClogged reports whether a backlog waits for a carrier or for TCP's window, and some of it has for clogsAfter. The kernel
+// takes megabytes, and gives none back, so a sender of what goes stale should stop. The answer is up to clogsAfter old.
+func (c *Conn) IsClogged() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if now := c.endpoint.now(); now-c.markedAt >= clogsAfter {
+		lags := func(left uint64) bool { return left < c.mark && c.written-left >= backlogBytesMax }
+		c.clogged = lags(max(c.acked, c.codedAt)) && lags(c.leftByTCP())
+		c.mark, c.markedAt = c.written, now
+	}
+	return c.clogged
+}
+
+// leftByTCP is about how much of the stream the kernel has sent.
+func (c *Conn) leftByTCP() uint64 {
+	if c.link.Kernel == nil {
+		return c.tcpAt
+	}
+	return c.tcpAt - min(c.tcpAt, uint64(c.link.Kernel.Unsent()))
 }
 
 func (c *Conn) tcpFrom() uint64 { return max(c.tcpAt, c.acked) }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net"
 	"net/netip"
+	"slices"
 
 	"github.com/libp2p/go-libp2p/core/network"
 	ma "github.com/multiformats/go-multiaddr"
@@ -80,6 +81,14 @@ func keepOnTCP(conn network.Conn) {
 	if carrier := (*datagram.Conn)(nil); conn.As(&carrier) {
 		carrier.Rest()
 	}
+}
+
+// IsClogged reports whether a host is being sent more than its link carries; see [datagram.Conn.IsClogged].
+func (h *Host) IsClogged(id PeerID) bool {
+	return slices.ContainsFunc(h.libp2p.Network().ConnsToPeer(id), func(conn network.Conn) bool {
+		carrier := (*datagram.Conn)(nil)
+		return conn.As(&carrier) && carrier.IsClogged()
+	})
 }
 
 // Datagrams counts the connections that could use datagrams, that can, and that do.

@@ -101,8 +101,9 @@ func (r *Router) NextBeatMs(nowMs uint64) (atMs uint64, due bool) {
 	case r.anyLink((*link).isPressed) || arriving && r.gathersLowHop(nowMs):
 		return max(nowMs, r.pace.beatMs), true
 	}
-	// No message may come to prompt the beat at which a node is no longer far behind.
-	return max(nowMs, r.pace.beatMs, r.pace.fullBeatMs), arriving || len(r.wanted) > 0 || r.farBehind || r.anyLink((*link).hasWaiting)
+	// No message may come to prompt the beat at which a node is no longer far behind, or a link no longer clogged.
+	watches := r.farBehind || r.cloggedPeers > 0
+	return max(nowMs, r.pace.beatMs, r.pace.fullBeatMs), arriving || len(r.wanted) > 0 || watches || r.anyLink((*link).hasWaiting)
 }
 
 func (l *link) isPressed() bool { return !l.told || l.pressing || len(l.next.Pulled) > 0 }
@@ -149,6 +150,9 @@ func (l *link) isDue(nowMs uint64, full bool) bool {
 }
 
 func (r *Router) send(nowMs uint64, l *link, out []Envelope) []Envelope {
+	if l.isUpstream && !l.told {
+		r.startLazy(nowMs, l)
+	}
 	r.load(nowMs, l)
 	l.pressing = false
 	for l.next.Quiet = l.isPeer && !l.isUpstream; !l.told || !l.next.empty(); l.told = true {

@@ -6,7 +6,7 @@
 // whole transfer. A lazy one only announces it, in eight bytes, and is asked for it (a pull) if it does
 // not come from elsewhere. Making a peer lazy is called pruning, and making it eager again is grafting.
 //
-// It departs from the paper in five ways:
+// It departs from the paper in six ways:
 //   - There is a tree for each origin, the node that took the transfer from a client, so that each
 //     origin's transfers come to travel the quickest paths from there.
 //   - A duplicate does not prune its sender. Every few seconds the receiver looks at who offered one of
@@ -14,8 +14,9 @@
 //     of one delays nothing.
 //   - A transfer carries its hop count. The few that reach a node in unusually few hops are pushed even
 //     on pruned links, and to a coming proposer that asks.
-//   - A node that sends more than its budget sheds routes (upload.go).
 //   - In a large network a few hubs push each transfer to some hundreds of nodes, where its tree gets more roots (carry.go).
+//   - A node that sends more than its budget sheds routes (upload.go), and one whose link has a backlog stops relaying on it (clog.go).
+//   - A new upstream peer begins lazy, if two others are there to push.
 //
 // Origins, hops, announcements and pulls are hearsay. It promises that:
 //   - If an honest upstream peer offers a transfer, it is pushed, or that upstream peer is asked for it

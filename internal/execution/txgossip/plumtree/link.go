@@ -17,6 +17,8 @@ const (
 	pullReserve = 512
 	// narrowUpstreams are enough for a node that is fetching blocks, and neither votes nor answers clients.
 	narrowUpstreams = 2
+	// returnLastsMs bounds a return, since in a stall no node comes to the head, and all may have been cut off.
+	returnLastsMs = 30_000
 	// chosenUpstreamsMin places are kept from callers, who can try new identities until they have the lowest ranks.
 	chosenUpstreamsMin = 3
 
@@ -43,14 +45,15 @@ type Envelope struct {
 
 // A link is a peer, or a transient host that gathers transfers for a block.
 type link struct {
-	id         Peer
-	isPeer     bool
-	chosen     bool // This node picked it.
-	subnet     string
-	allowance  *allowance // It is nil for a transient host, which is sent only what it gathers.
-	rank       uint64
-	isUpstream bool // It is one of our upstream peers,
-	told       bool // and knows whether it is.
+	id          Peer
+	isPeer      bool
+	chosen      bool // This node picked it.
+	subnet      string
+	allowance   *allowance // It is nil for a transient host, which is sent only what it gathers.
+	rank        uint64
+	isUpstream  bool   // It is one of our upstream peers,
+	told        bool   // and knows whether it is.
+	lazyUntilMs uint64 // It began with every origin pruned, and may push none until then.
 
 	asksQuiet bool
 	pruned    map[Origin]struct{}
@@ -58,6 +61,7 @@ type link struct {
 	wants     int // How many of its announcements we are waiting on.
 	owes      int // How many of our pulls it has not answered.
 	stalls    stalls
+	clogged   bool // See clog.go.
 
 	askLapsesMs, proposalMs uint64
 	asksLowHop              bool
@@ -106,10 +110,15 @@ func (r *Router) Leave(id Peer) {
 	if l == nil {
 		return
 	}
+	if l.clogged {
+		r.cloggedPeers--
+	}
+	isPeer := l.isPeer
 	delete(r.links, id)
 	*l = link{id: id} // Offers still point to it.
 	r.peers = slices.DeleteFunc(r.peers, func(other *link) bool { return other == l })
 	r.transients = slices.DeleteFunc(r.transients, func(other *link) bool { return other == l })
+	r.wasAlone = r.wasAlone || isPeer && len(r.peers) == 0
 	r.chooseUpstreams()
 }
 
@@ -130,6 +139,18 @@ func (r *Router) SetFarBehind(farBehind bool) {
 		r.farBehind = farBehind
 		r.chooseUpstreams()
 	}
+}
+
+// IsReturning reports whether the node has lately been far behind, or lost every peer, and has not been at the head since. It
+// should count as behind meanwhile: it still lacks blocks, all its links may be new, and what it hears is old news to its peers.
+func (r *Router) IsReturning(nowMs uint64, atHead bool) bool {
+	if r.wasAlone || r.farBehind {
+		r.wasAlone, r.returnsUntilMs = false, nowMs+returnLastsMs
+	}
+	if atHead && len(r.peers) > 0 {
+		r.returnsUntilMs = 0
+	}
+	return nowMs < r.returnsUntilMs
 }
 
 func (r *Router) chooseUpstreams() {
@@ -245,7 +266,7 @@ func (t *Transfer) push(extra bool) Push { return Push{t.key, t.Encoded, t.origi
 // answer serves a pull, and grafts the link for that origin. A peer pulls only what nobody pushed to it
 // in time, so its eager peers for the origin have gone or are slow.
 func (r *Router) answer(l *link, t *Transfer) {
-	if t != nil && t.accepted && l.credit > 0 && r.spend(l, 0) {
+	if t != nil && t.accepted && l.credit > 0 && !l.clogged && r.spend(l, 0) {
 		l.credit--
 		delete(l.pruned, t.origin)
 		l.urge(t, false)

@@ -2,6 +2,7 @@ package plumtree
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 )
 
@@ -103,6 +104,50 @@ func TestARouterThatIsFarBehindTakesNoTransfersUntilItIsNear(t *testing.T) {
 		out, busy := b.Beat(b.nowMs)
 		if len(out) != 1 || out[0].Message.Quiet != far || (len(arrivals) == 0) != far || busy != far {
 			t.Errorf("far behind is %t: it took %d transfers, sent %v, and wants another beat: %t", far, len(arrivals), out, busy)
+		}
+	}
+}
+
+func TestARouterThatReturnsHasOnlyTwoOfItsNewLinksPushTheOriginsThatItKnows(t *testing.T) {
+	peers := names(12)
+	b := newBench(peers...)
+	b.push(peers[0], b.transfer())
+	b.pass(2 * compareAfterMs)
+	for _, id := range peers {
+		b.Leave(id)
+	}
+	b.pass(10 * originKeptMs)
+	clear(b.sent)
+	for i, id := range peers { // The later ones displace the first.
+		b.Join(id, string(id), uint64(len(peers)-i), true, false)
+		b.pass(BeatMs)
+	}
+	pushing := 0
+	for _, id := range peers {
+		if m := b.to(id); !m.Quiet && !slices.Contains(m.Routes, Route{far, true}) {
+			pushing++
+		}
+	}
+	if pushing != DefaultPolicy().EagerPeers {
+		t.Errorf("%d upstream peers would push", pushing)
+	}
+}
+
+func TestAReturnLastsUntilTheHeadOrForHalfAMinute(t *testing.T) {
+	for name, goAway := range map[string]func(*bench){
+		"alone":      func(b *bench) { b.Leave("only"); b.Join("only", "", 0, true, false) },
+		"far behind": func(b *bench) { b.SetFarBehind(true); b.IsReturning(0, false); b.SetFarBehind(false) },
+	} {
+		quick, slow := newBench("only"), newBench("only")
+		before := quick.IsReturning(0, false)
+		goAway(quick)
+		goAway(slow)
+		got := []bool{
+			before, quick.IsReturning(0, false), quick.IsReturning(1, true), quick.IsReturning(2, false),
+			slow.IsReturning(0, false), slow.IsReturning(returnLastsMs-1, false), slow.IsReturning(returnLastsMs, false),
+		}
+		if want := []bool{false, true, false, false, true, true, false}; !slices.Equal(got, want) {
+			t.Errorf("%s: got %v, want %v", name, got, want)
 		}
 	}
 }

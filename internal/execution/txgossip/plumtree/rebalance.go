@@ -2,6 +2,7 @@ package plumtree
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 )
 
@@ -13,24 +14,46 @@ const (
 	headStartMs = 75
 	// debtMs is how much later an announcement counts, for each pull that its sender has not answered.
 	debtMs = 200
+	// originKeptMs is how long an origin that sends nothing is remembered.
+	originKeptMs = 60_000
 )
 
 // rebalancing lets one transfer of each origin, in each period, choose that origin's eager peers.
 type rebalancing struct {
-	given  map[Origin]struct{}
+	// given has the origins that this node has seen, and the end of the last period in which each had its turn.
+	given  map[Origin]uint64
 	endsMs uint64
 }
 
 func (l *rebalancing) due(nowMs uint64, origin Origin) bool {
 	if nowMs >= l.endsMs {
-		clear(l.given)
+		// Periods pass only while transfers come, so a node that was away still knows the origins when it returns.
+		maps.DeleteFunc(l.given, func(_ Origin, endedMs uint64) bool { return endedMs+originKeptMs < l.endsMs || len(l.given) > listMax })
 		l.endsMs = nowMs + rebalanceEveryMs
 	}
-	if _, given := l.given[origin]; given || len(l.given) == prunedMax {
+	if l.given[origin] == l.endsMs || len(l.given) == prunedMax {
 		return false
 	}
-	l.given[origin] = struct{}{}
+	l.given[origin] = l.endsMs
 	return true
+}
+
+// startLazy prunes every known origin on a link that has just become an upstream peer, if enough others are there to push.
+// Otherwise it would push everything until it was pruned, which takes some seconds. A node that returns has all its links
+// new at once, and eight copies fill a narrow line, on which the prunes then wait too.
+func (r *Router) startLazy(nowMs uint64, l *link) {
+	pushing := 0
+	for _, other := range r.peers {
+		if other.isUpstream && other.told && nowMs >= other.lazyUntilMs {
+			pushing++
+		}
+	}
+	if l.lazyUntilMs = 0; pushing >= r.policy.EagerPeers {
+		l.lazyUntilMs = nowMs + 2*rebalanceEveryMs
+		for _, origin := range slices.Sorted(maps.Keys(r.rebalancing.given)) {
+			l.route(nowMs, Route{origin, true})
+		}
+	}
 }
 
 // rebalance has the upstream peers that were first to offer t push its origin's transfers, and prunes the rest.

@@ -52,6 +52,10 @@ type Router struct {
 	behind     bool
 	farBehind  bool
 
+	cloggedPeers   int
+	wasAlone       bool // It has lost its last peer since IsReturning was called.
+	returnsUntilMs uint64
+
 	kept     map[Key]*Transfer
 	byAge    []*Transfer // Oldest first.
 	compared int         // How many of byAge are past compareAfterMs,
@@ -103,7 +107,7 @@ type offer struct {
 func New(policy Policy, origin Origin) *Router {
 	return &Router{
 		policy: policy, origin: origin, links: map[Peer]*link{}, kept: map[Key]*Transfer{}, wanted: map[Key]*want{},
-		rebalancing: rebalancing{given: map[Origin]struct{}{}},
+		rebalancing: rebalancing{given: map[Origin]uint64{}},
 	}
 }
 
@@ -212,7 +216,7 @@ func (r *Router) Accept(nowMs uint64, t *Transfer) {
 		for _, l := range links {
 			if early && l.gathersLowHop(nowMs) {
 				l.urge(t, true)
-			} else if l.isPeer && !l.asksQuiet {
+			} else if l.isPeer && !l.asksQuiet && !l.clogged {
 				l.forwards = append(l.forwards, t)
 			}
 		}
@@ -239,7 +243,7 @@ func (r *Router) Publish(nowMs uint64, encoded []byte) {
 	for place, l := range r.peers {
 		if r.shedsOwn(place, t.origin) {
 			l.announceLate(nowMs, t)
-		} else {
+		} else if !r.skipsOwn(place, key) {
 			l.pushOwn(nowMs, t.push(false))
 		}
 	}
