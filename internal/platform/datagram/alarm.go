@@ -69,7 +69,7 @@ func (e *Endpoint) noteLoss(now time.Duration, c *Conn, isOnset bool) {
 		}
 	}
 	if !rings && now-a.countedAt >= remindEvery {
-		a.countedAt, rings = now, e.overOneIn(2, func(other *Conn) bool { return now < time.Duration(other.losesUntil.Load()) })
+		a.countedAt, rings = now, e.mostLose(now)
 	}
 	if rings && time.Duration(a.until.Swap(int64(now+stallLasts))) <= now {
 		e.count.alarms.Inc()
@@ -77,17 +77,17 @@ func (e *Endpoint) noteLoss(now time.Duration, c *Conn, isOnset bool) {
 	}
 }
 
-// overOneIn reports whether something holds of over a share of the dialled links, and of two at least.
-func (e *Endpoint) overOneIn(share int, holds func(*Conn) bool) bool {
+// mostLose reports whether over half of the dialled links lose, and two at least.
+func (e *Endpoint) mostLose(now time.Duration) bool {
 	dialled, count := 0, 0
 	for _, c := range e.all() {
 		if c.isDialled() {
-			if dialled++; holds(c) {
+			if dialled++; now < time.Duration(c.losesUntil.Load()) {
 				count++
 			}
 		}
 	}
-	return count > 1 && share*count > dialled
+	return count > 1 && 2*count > dialled
 }
 
 func (e *Endpoint) announceAll() {

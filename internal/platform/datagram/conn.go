@@ -162,7 +162,7 @@ func (c *Conn) takeDatagram(datagram []byte, from netip.AddrPort) (taken bool) {
 		c.heed(now, &p)
 	}
 	// A full queue drops packets too, and more packets are no remedy for that. What follows such a loss comes late.
-	isLate := c.queuedCount > 0
+	isLate := c.lateAt == now
 	if ahead > 1 && !first {
 		if c.endpoint.count.lost.Add(float64(min(ahead-1, arrivalsPerSecond))); !isLate {
 			c.noteLoss(now, true)

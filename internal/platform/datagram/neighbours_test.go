@@ -11,22 +11,30 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/lab/link"
 	"github.com/larchmont-pay/larchmont/internal/platform/datagram"
 )
 
-// jitter holds every other datagram up for long enough to look like a queue.
-func jitter() harm {
+// holdUp makes one datagram in so many late, by enough to look like a queue.
+func holdUp(oneIn int64) harm {
 	var count atomic.Int64
 	return func(d []byte, send func([]byte)) {
-		time.AfterFunc(time.Duration(count.Add(1)%2)*80*time.Millisecond, func() { send(d) })
+		if count.Add(1)%oneIn != 0 {
+			send(d)
+			return
+		}
+		time.AfterFunc(80*time.Millisecond, func() { send(d) })
 	}
 }
 
-func TestOnlyAQueueOnTheHostsOwnLineKeepsItsOtherLinksUnprotectedForLong(t *testing.T) {
+func TestNoLinksJitterKeepsTheHostsOtherLinksUnprotectedForLong(t *testing.T) {
 	for name, c := range map[string]struct {
-		callers, dialled int // How many of five each have jitter.
-		protected        bool
-	}{"none": {0, 0, true}, "a caller": {1, 0, true}, "all callers": {5, 0, true}, "a dialled peer": {0, 1, true}, "two": {0, 2, false}} {
+		callers, dialled int   // How many of five each have jitter.
+		oneIn            int64 // One in five is too rare to become usual.
+	}{
+		"none": {0, 0, 2}, "a caller": {1, 0, 2}, "all callers": {5, 0, 2}, "a dialled peer": {0, 1, 2}, "two": {0, 2, 2}, "all": {5, 5, 2},
+		"all callers, rarely": {5, 0, 5}, "two, rarely": {0, 2, 5},
+	} {
 		t.Run(name, func(t *testing.T) {
 			play(t, func(w *world) {
 				a, h := w.newHost(), w.newHost()
@@ -41,7 +49,7 @@ func TestOnlyAQueueOnTheHostsOwnLineKeepsItsOtherLinksUnprotectedForLong(t *test
 						own, theirs = w.connect(h, other)
 					}
 					if i < c.callers || i >= 5 && i-5 < c.dialled {
-						other.do(jitter())
+						other.do(holdUp(c.oneIn))
 					}
 					others = append(others, func() { w.talk(theirs, own, 100, 72*time.Second) })
 				}
@@ -54,8 +62,28 @@ func TestOnlyAQueueOnTheHostsOwnLineKeepsItsOtherLinksUnprotectedForLong(t *test
 				w.loseOnTCP(0.05, a)
 				a.do(dropEvery(20))
 				slowest := slices.Max(w.talk(near, far, 3000, 30*time.Second)[200:])
-				if protected := a.Census().Protected > 0; protected != c.protected || protected && slowest > onTime {
+				if a.Census().Protected == 0 || slowest > onTime {
 					w.Errorf("after 10 s of loss a message took %v, and the census is %+v", slowest, a.Census())
+				}
+			})
+		})
+	}
+}
+
+func TestALossyLinkWithJitterOfItsOwnIsProtectedAndStaysSo(t *testing.T) {
+	const jitter = 80 * time.Millisecond
+	for _, reorder := range []bool{false, true} {
+		t.Run(fmt.Sprint(reorder), func(t *testing.T) {
+			play(t, func(w *world) {
+				a, b := w.newHost(), w.newHost()
+				w.udp.Impose(&link.Rule{Targets: map[int]bool{b.node: true}, Layers: link.Engine, Jitter: float64(jitter) / float64(delay), Reorder: reorder})
+				near, far := w.connect(a, b)
+				w.talk(near, far, 3000, 20*time.Second)
+				w.loseOnTCP(0.3, b)
+				a.do(dropEvery(20))
+				slowest := slices.Max(w.talk(near, far, 3000, time.Minute)[100:])
+				if slowest > onTime+jitter || a.counted("queue")+b.counted("queue") > 0 {
+					w.Errorf("after 5 s of loss a message took %v, and the census is %+v", slowest, a.Census())
 				}
 			})
 		})
@@ -70,7 +98,7 @@ func TestALossJustAfterAQueueOnAnotherLinkProtectsNothing(t *testing.T) {
 				near, far := w.connect(a, h)
 				theirs, own := w.connect(other, h)
 				if queued {
-					other.do(jitter())
+					other.do(holdUp(2))
 				}
 				w.talk(theirs, own, 100, 2*time.Second)
 				a.do(dropEvery(2))

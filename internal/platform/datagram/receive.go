@@ -21,6 +21,8 @@ const (
 	// What datagrams bring is acknowledged twice, since an acknowledgement can be lost too.
 	acksEach = 2
 	ackEvery = 2 * tickEvery
+	// decodersMax groups span the 64 datagrams by which one may be overtaken, if they are full, and else a quarter of a second.
+	decodersMax = 4
 )
 
 var errBadRecord = errors.New("the far end sent a record that is too long, follows a gap, or acknowledges what was never sent")
@@ -32,8 +34,8 @@ type receiver struct {
 	ready      []piece // What Read has yet to return.
 	readyBytes int
 	early      []piece // What lies beyond a gap, by offset.
-	// decoders are for the newest two groups. A shard that is overtaken by more is of no use for rebuilding.
-	decoders          [2]decoder
+	// decoders are for the newest groups. A shard that is overtaken by more is of no use for rebuilding.
+	decoders          [decodersMax]decoder
 	chargedBytes      int
 	acksOwed          int
 	ended             error // Why TCP will bring no more.
@@ -88,7 +90,7 @@ func (c *Conn) takeShard(s *shard) {
 	if s.count == 0 {
 		c.takePiece(pieceOf(s.bytes))
 	}
-	for _, p := range c.decoders[s.group%2].add(s) {
+	for _, p := range c.decoders[s.group%decodersMax].add(s) {
 		c.endpoint.count.rebuilt.Inc()
 		c.takePiece(p)
 	}
@@ -115,7 +117,11 @@ func (c *Conn) takePiece(p piece) {
 
 // charge counts each early piece as a whole datagram, since it may be a sliver of one.
 func (c *Conn) charge() {
-	if held := len(c.early)*datagramBytesMax + c.decoders[0].heldBytes + c.decoders[1].heldBytes; held != c.chargedBytes {
+	held := len(c.early) * datagramBytesMax
+	for i := range c.decoders {
+		held += c.decoders[i].heldBytes
+	}
+	if held != c.chargedBytes {
 		c.link.Charge(held - c.chargedBytes)
 		c.chargedBytes = held
 	}

@@ -28,19 +28,23 @@ const (
 	busyLook = 200 * time.Millisecond
 	looksMax = 16
 
-	// A link has a standing queue once so many datagrams running, over so long, have all been late by queueDelay.
+	// A queue holds up every datagram, and jitter only some. So, as in CoDel (RFC 8289), a link has a standing queue once
+	// so many datagrams running, over so long, have all been held up by queueDelayMs.
 	queueDelayMs   = 60
 	queuedCountMin = 8
 	queuedLasts    = 2 * time.Second
-	// Parity cannot be relied on once swampedLostMin of the last 64 were lost. If a datagram is late as well, the line overflows.
+	// Parity cannot be relied on once swampedLostMin of the last 64 were lost. If a queue has then stood for overflowLasts, the line overflows.
 	swampedLostMin = 10
+	overflowLasts  = 300 * time.Millisecond
+	// Probes are too few to show a queue that comes and goes, so one late datagram must do. It is late if it was held up by queueDelayMs, and
+	// by lateTimesUsual what is usual on its link. That is a mean over usualSamples, which are probeEvery apart at least.
+	lateTimesUsual, usualSamples = 3, 16
 	// A queue or an overflow keeps both its ends on TCP for fullLasts. To try again soon would fill the line again before TCP has recovered.
 	fullLasts = 30 * time.Second
 	// No link begins to be protected within calmAfter of a late datagram on any, since the queue may be on the host's own line.
 	calmAfter = 3 * time.Second
-	// Unless over one in lateShare of the dialled links have lately been late, the delay may be a peer's, or feigned.
-	lateShare, lateWithin = 4, time.Minute
-	// Each dialled link may then hold the others back for only so many milliseconds, and so may all callers between them.
+	// But the delay may be a peer's, or feigned. So each dialled link may hold the others back for only so many milliseconds,
+	// and so may all callers between them.
 	holdMsMax, holdMsPerSecond = 9000, 50
 	// The least delay is raised by a millisecond every driftEvery, since clocks drift and routes change.
 	driftEvery = 2 * time.Second
@@ -48,7 +52,7 @@ const (
 
 // watch is what a [Conn] knows of its link's health.
 type watch struct {
-	losesUntil, lateAt atomic.Int64 // Each is a time.Duration. The endpoint reads them without the lock.
+	losesUntil atomic.Int64 // A time.Duration. The endpoint reads it without the lock.
 
 	swamped                bool // The far end's last word. TCP then carries everything too.
 	askedUntil, stuckUntil time.Duration
@@ -63,7 +67,10 @@ type watch struct {
 
 	leastDelayMs uint32 // With the difference of the two clocks in it.
 	driftedAt    time.Duration
-	blamedAt     time.Duration // When it last asked to hold the others back.
+	usualMs      float64 // How long datagrams are held up, beyond the least delay.
+	samples      int
+	sampledAt    time.Duration
+	lateAt       time.Duration
 	holds        *rate.Limiter
 	queuedSince  time.Duration
 	queuedCount  int
@@ -99,19 +106,8 @@ func (c *Conn) heed(now time.Duration, p *packet) {
 	if c.askedUntil = 0; p.flags&losingFlag != 0 {
 		c.askedUntil = now + askLasts
 	}
-	drift := (now - c.driftedAt) / driftEvery
-	delayMs := uint32(now.Milliseconds()) - p.clockMs
-	if c.leastDelayMs += uint32(drift); c.driftedAt == 0 || int32(delayMs-c.leastDelayMs) < 0 {
-		c.leastDelayMs = delayMs
-	}
-	c.driftedAt += drift * driftEvery
-	if c.queuedCount++; delayMs-c.leastDelayMs < queueDelayMs {
-		c.queuedSince, c.queuedCount = now, 0
-	} else {
-		c.noteLate(now)
-	}
-	stands := c.queuedCount >= queuedCountMin && now-c.queuedSince >= queuedLasts
-	if overflows := c.queuedCount > 0 && c.in.lostLately() >= swampedLostMin; stands || overflows {
+	c.noteDelay(now, uint32(now.Milliseconds())-p.clockMs)
+	if c.hasQueue(now) {
 		c.fullUntil, c.acksOwed = now+askLasts, acksEach
 	}
 	if now < c.fullUntil || p.flags&queuedFlag != 0 {
@@ -120,6 +116,37 @@ func (c *Conn) heed(now time.Duration, p *packet) {
 		}
 		c.restsUntil = now + fullLasts
 	}
+}
+
+// noteDelay takes a datagram's time on its way, with the difference of the two clocks in it.
+func (c *Conn) noteDelay(now time.Duration, delayMs uint32) {
+	drift := (now - c.driftedAt) / driftEvery
+	if c.leastDelayMs += uint32(drift); c.driftedAt == 0 || int32(delayMs-c.leastDelayMs) < 0 {
+		c.leastDelayMs = delayMs
+	}
+	c.driftedAt += drift * driftEvery
+	heldMs := float64(delayMs - c.leastDelayMs)
+	if c.queuedCount++; heldMs < queueDelayMs {
+		c.queuedCount = 0
+	} else if c.queuedCount == 1 {
+		c.queuedSince = now
+	}
+	lateMs := max(queueDelayMs, lateTimesUsual*c.usualMs)
+	if heldMs >= lateMs {
+		c.noteLate(now)
+	}
+	if now-c.sampledAt >= probeEvery && !c.hasQueue(now) {
+		c.sampledAt, c.samples = now, min(c.samples+1, usualSamples)
+		c.usualMs += (min(heldMs, 2*lateMs) - c.usualMs) / float64(c.samples) // One long pause must not hide the queues that follow.
+	}
+}
+
+func (c *Conn) hasQueue(now time.Duration) bool {
+	lasts := queuedLasts
+	if c.in.lostLately() >= swampedLostMin {
+		lasts = overflowLasts
+	}
+	return c.queuedCount >= queuedCountMin && now-c.queuedSince >= lasts
 }
 
 // followTCP keeps a link protected while TCP is stuck. That doubles its wait at each loss of a packet, and so can be the last to recover.
@@ -133,13 +160,9 @@ func (c *Conn) followTCP(now time.Duration, brought uint64) {
 
 // noteLate holds back the host's other links too.
 func (c *Conn) noteLate(now time.Duration) {
-	c.lateAt.Store(int64(now))
+	c.lateAt = now
 	longer := min(now-time.Duration(c.endpoint.lateAt.Load()), calmAfter)
-	if longer < tickEvery || now-c.blamedAt < tickEvery {
-		return
-	}
-	wasLate := func(other *Conn) bool { return now-time.Duration(other.lateAt.Load()) < lateWithin }
-	if c.blamedAt = now; c.endpoint.overOneIn(lateShare, wasLate) || c.holds.AllowN(time.Now(), int(longer.Milliseconds())) {
+	if longer >= tickEvery && c.holds.AllowN(time.Now(), int(longer.Milliseconds())) {
 		c.endpoint.lateAt.Store(int64(now))
 	}
 }
@@ -164,7 +187,7 @@ func (c *Conn) announce(now time.Duration) {
 
 // noteLoss is told of a gap in the datagrams, or else of a stall.
 func (c *Conn) noteLoss(now time.Duration, isGap bool) {
-	if !c.isProtected(now) && now-time.Duration(max(c.lateAt.Load(), c.endpoint.lateAt.Load())) < calmAfter {
+	if !c.isProtected(now) && now-max(c.lateAt, time.Duration(c.endpoint.lateAt.Load())) < calmAfter {
 		return // The line has just had a queue, which may have dropped the packet.
 	}
 	lasts := stallLasts
@@ -195,10 +218,7 @@ func (c *Conn) maybeProbe(recordBytes int) {
 
 // departed is the end of the last record that has wholly left the kernel. What waits for TCP's window or pace is not lost.
 func (c *Conn) departed() (offset uint64) {
-	left := c.tcpAt
-	if c.link.Kernel != nil {
-		left -= min(left, uint64(c.link.Kernel.Unsent()))
-	}
+	left := c.leftByTCP()
 	for i := len(c.chunks) - 1; i >= 0; i-- {
 		if chunk := &c.chunks[i]; chunk.endsRecord && chunk.end() <= left {
 			return chunk.end()
