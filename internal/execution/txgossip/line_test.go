@@ -74,7 +74,7 @@ func TestANodeThatLostEveryPeerHearsOnlyTwoUntilItIsAtTheHead(t *testing.T) {
 		for _, want := range []int{2, 4} {
 			transfer, _ := signed(want)
 			nodes[0].submit(t, transfer)
-			time.Sleep(2 * time.Second)
+			time.Sleep(4 * time.Second)
 			heard := 0
 			for _, n := range nodes[:4] {
 				if n.mu.Lock(); !n.sender(returner.host.ID()).asksQuiet {

@@ -101,8 +101,8 @@ func (r *Router) NextBeatMs(nowMs uint64) (atMs uint64, due bool) {
 	case r.anyLink((*link).isPressed) || arriving && r.gathersLowHop(nowMs):
 		return max(nowMs, r.pace.beatMs), true
 	}
-	// No message may come to prompt the beat at which a node is no longer far behind, or a link no longer clogged.
-	watches := r.farBehind || r.cloggedPeers > 0
+	// No message may come to prompt the beat at which a node is no longer behind, or a link no longer clogged.
+	watches := r.farBehind || r.behind && nowMs < r.returnsUntilMs || r.cloggedPeers > 0
 	return max(nowMs, r.pace.beatMs, r.pace.fullBeatMs), arriving || len(r.wanted) > 0 || watches || r.anyLink((*link).hasWaiting)
 }
 

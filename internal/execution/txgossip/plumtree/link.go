@@ -19,6 +19,8 @@ const (
 	narrowUpstreams = 2
 	// returnLastsMs bounds a return, since in a stall no node comes to the head, and all may have been cut off.
 	returnLastsMs = 30_000
+	// settleMs at the head end it. A node first touches the head while its line is still full.
+	settleMs = 3000
 	// chosenUpstreamsMin places are kept from callers, who can try new identities until they have the lowest ranks.
 	chosenUpstreamsMin = 3
 
@@ -141,16 +143,16 @@ func (r *Router) SetFarBehind(farBehind bool) {
 	}
 }
 
-// IsReturning reports whether the node has lately been far behind, or lost every peer, and has not been at the head since. It
+// IsReturning reports whether the node has lately been far behind, or lost every peer, and has yet to settle at the head. It
 // should count as behind meanwhile: it still lacks blocks, all its links may be new, and what it hears is old news to its peers.
 func (r *Router) IsReturning(nowMs uint64, atHead bool) bool {
 	if r.wasAlone || r.farBehind {
 		r.wasAlone, r.returnsUntilMs = false, nowMs+returnLastsMs
 	}
-	if atHead && len(r.peers) > 0 {
-		r.returnsUntilMs = 0
+	if !atHead {
+		r.settlesMs = nowMs + settleMs
 	}
-	return nowMs < r.returnsUntilMs
+	return nowMs < min(r.returnsUntilMs, r.settlesMs)
 }
 
 func (r *Router) chooseUpstreams() {

@@ -133,7 +133,7 @@ func TestARouterThatReturnsHasOnlyTwoOfItsNewLinksPushTheOriginsThatItKnows(t *t
 	}
 }
 
-func TestAReturnLastsUntilTheHeadOrForHalfAMinute(t *testing.T) {
+func TestAReturnLastsUntilTheNodeHasSettledAtTheHeadOrForHalfAMinute(t *testing.T) {
 	for name, goAway := range map[string]func(*bench){
 		"alone":      func(b *bench) { b.Leave("only"); b.Join("only", "", 0, true, false) },
 		"far behind": func(b *bench) { b.SetFarBehind(true); b.IsReturning(0, false); b.SetFarBehind(false) },
@@ -143,10 +143,10 @@ func TestAReturnLastsUntilTheHeadOrForHalfAMinute(t *testing.T) {
 		goAway(quick)
 		goAway(slow)
 		got := []bool{
-			before, quick.IsReturning(0, false), quick.IsReturning(1, true), quick.IsReturning(2, false),
+			before, quick.IsReturning(0, false), quick.IsReturning(1, true), quick.IsReturning(settleMs, true),
 			slow.IsReturning(0, false), slow.IsReturning(returnLastsMs-1, false), slow.IsReturning(returnLastsMs, false),
 		}
-		if want := []bool{false, true, false, false, true, true, false}; !slices.Equal(got, want) {
+		if want := []bool{false, true, true, false, true, true, false}; !slices.Equal(got, want) {
 			t.Errorf("%s: got %v, want %v", name, got, want)
 		}
 	}

@@ -55,6 +55,7 @@ type Router struct {
 	cloggedPeers   int
 	wasAlone       bool // It has lost its last peer since IsReturning was called.
 	returnsUntilMs uint64
+	settlesMs      uint64
 
 	kept     map[Key]*Transfer
 	byAge    []*Transfer // Oldest first.
