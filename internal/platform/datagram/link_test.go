@@ -199,6 +199,25 @@ func TestLossDelaysNothingOnceItIsNoticedAndTheLinkReturnsToTCPAfterIt(t *testin
 	})
 }
 
+func TestASecondBurstOfLossIsRepairedARoundTripAfterTheFirst(t *testing.T) {
+	play(t, func(w *world) {
+		a, b := w.newHost(), w.newHost()
+		near, far := w.connect(a, b)
+		w.protect(a, b, near, far)
+		time.AfterFunc(5*time.Second, w.loseOnTCP(1, b))
+		began := time.Now()
+		a.do(func(d []byte, send func([]byte)) {
+			if stretch := time.Since(began) / (200 * time.Millisecond); stretch != 2 && stretch != 4 {
+				send(d)
+			}
+		})
+		const timeout = 2*delay + 430*time.Millisecond
+		if slowest := slices.Max(w.talk(near, far, 3000, 4*time.Second)); slowest > timeout+2*delay {
+			w.Errorf("a message took %v", slowest)
+		}
+	})
+}
+
 // protect has a link lose datagrams until both its ends use them.
 func (w *world) protect(a, b *host, near, far net.Conn) {
 	a.do(dropEvery(5))

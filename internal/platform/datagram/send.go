@@ -57,6 +57,8 @@ type sender struct {
 	codedAt     uint64 // Datagrams have taken all before it.
 	encoder     encoder
 	flights     []flight
+	repeatedTo  uint64        // The end of the last gap that was repeated,
+	repeatedAt  time.Duration // and when that left.
 	share       *rate.Limiter
 	behindSince time.Duration // Zero unless datagrams are behind.
 	restsUntil  time.Duration
@@ -277,13 +279,16 @@ func (c *Conn) checkTimeout(now time.Duration) {
 	if len(c.flights) == 0 || now-c.flights[0].sentAt <= c.path.timeout() {
 		return
 	}
+	// As in NewReno (RFC 6582), a gap that the last repeat has laid bare waits for no timeout of its own.
+	if isNext := c.acked >= c.repeatedTo && c.gapEnd > c.acked; !isNext && now-c.repeatedAt <= c.path.timeout() {
+		return
+	}
 	c.endpoint.count.timeouts.Inc()
+	c.repeatedTo = min(max(c.gapEnd, c.flights[0].end), c.codedAt)
 	if c.path.doubt(now); c.isProtected(now) {
-		c.codeRange(now, max(c.acked, c.keptFrom()), min(max(c.gapEnd, c.flights[0].end), c.codedAt))
+		c.codeRange(now, max(c.acked, c.keptFrom()), c.repeatedTo)
 	}
-	for i := range c.flights {
-		c.flights[i].sentAt = now + c.endpoint.queueDelay()
-	}
+	c.repeatedAt = now + c.endpoint.queueDelay()
 }
 
 // writeRecords is the only writer of TCP, so that a full socket does not hold up datagrams. It closes the socket.
