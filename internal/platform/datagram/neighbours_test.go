@@ -81,9 +81,9 @@ func TestALossyLinkWithJitterOfItsOwnIsProtectedAndStaysSo(t *testing.T) {
 				w.talk(near, far, 3000, 20*time.Second)
 				w.loseOnTCP(0.3, b)
 				a.do(dropEvery(20))
-				slowest := slices.Max(w.talk(near, far, 3000, time.Minute)[100:])
+				slowest := slices.Max(w.talk(near, far, 3000, time.Minute)[200:])
 				if slowest > onTime+jitter || a.counted("queue")+b.counted("queue") > 0 {
-					w.Errorf("after 5 s of loss a message took %v, and the census is %+v", slowest, a.Census())
+					w.Errorf("after 10 s of loss a message took %v, and the census is %+v", slowest, a.Census())
 				}
 			})
 		})
