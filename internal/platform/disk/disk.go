@@ -165,6 +165,10 @@ func (db *DB) pebbleOptions() *pebble.Options {
 	// Compactions set off by reads would rewrite tables that clones share.
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.Experimental.FileCacheShards = 2
+	// The usual scheduler wakes the process ten times a second, to see whether more compactions may run at once. Here that is
+	// always one, and each starts the next as it ends. This is the same scheduler without that timer.
+	options.CompactionConcurrencyRange = func() (lower, upper int) { return 1, 1 }
+	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	if db.config.Adopted {
 		options.Merger.Name = pebble.DefaultMerger.Name // Pebble refuses a store whose merger has changed its name.
 	} else { // Hashes, keys and signatures do not compress.
