@@ -47,8 +47,8 @@ func (c *congestion) review(fd int, now time.Time) {
 		return
 	}
 	c.lookedAt = now
-	if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-		c.follow(fd, now, info)
+	if info, known := tcpInfo(fd); known {
+		c.follow(fd, now, &info)
 	}
 }
 

@@ -81,12 +81,13 @@ func (s *socket) joinHold(fd uintptr) bool {
 	}
 	s.hold, s.readBytes = s.holder.pass(s.hold, s.far, s.empties < heldEmptyMax && s.readBytes < heldBytesLow), 0
 	if held := s.hold != nil; held != s.muted {
-		lowWater := 1
+		lowWater := int32(1)
 		if s.muted = held; held {
 			lowWater = heldBytesLow
 		}
 		// Lowering it reports whatever has come meanwhile. It fails only on a socket that is closed.
-		_ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, lowWater)
+		_, _, _ = syscall.RawSyscall6(syscall.SYS_SETSOCKOPT, fd, syscall.SOL_SOCKET, syscall.SO_RCVLOWAT,
+			uintptr(unsafe.Pointer(&lowWater)), unsafe.Sizeof(lowWater), 0)
 	}
 	return s.muted
 }
@@ -118,4 +119,11 @@ func (s *socket) queued(request uintptr) int {
 		_, _, _ = syscall.RawSyscall(syscall.SYS_IOCTL, fd, request, uintptr(unsafe.Pointer(&bytes)))
 	})
 	return int(bytes)
+}
+
+func tcpInfo(fd int) (info unix.TCPInfo, known bool) {
+	room := uint32(unix.SizeofTCPInfo)
+	_, _, errno := syscall.RawSyscall6(syscall.SYS_GETSOCKOPT, uintptr(fd), unix.IPPROTO_TCP, unix.TCP_INFO,
+		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&room)), 0)
+	return info, errno == 0
 }

@@ -53,5 +53,8 @@ func (*system) ListenUDP(_ context.Context, address netip.AddrPort) (PacketConn,
 		return nil, err
 	}
 	_ = socket.SetReadBuffer(receiveBufferBytes)
+	if address.Addr().Is4() { // An IPv6 address may need the name of an interface, which package net looks up.
+		return direct(socket)
+	}
 	return socket, nil
 }
