@@ -56,6 +56,7 @@ func (n *node) askTimeServers(ctx context.Context) {
 	}
 	var poll timeserver.Poll
 	var report rest.TimeServers
+	var servers []network.TimeServer
 	var polledAt, fileAt time.Time
 	for ok := true; ok; ok = await.Sleep(ctx, time.Duration(n.slots.SlotMs)*time.Millisecond/4) {
 		installedAt := revisions.InstalledAt(n.Home) // A new file may name other servers.
@@ -65,7 +66,10 @@ func (n *node) askTimeServers(ctx context.Context) {
 			tell(poll) // The clock may have been put right since.
 			continue
 		}
-		poll, polledAt, fileAt = timeserver.Run(ctx, source, n.timeServers(), tell), time.Now(), installedAt
+		if polledAt.IsZero() || !installedAt.Equal(fileAt) || needed() { // To read 1,500 founders takes over 10 ms.
+			servers = n.timeServers()
+		}
+		poll, polledAt, fileAt = timeserver.Run(ctx, source, servers, tell), time.Now(), installedAt
 		differing := poll.Differing(n.Clock.Read().Wall, clock.Tolerance)
 		report = rest.TimeServers{Named: poll.Asked, Answered: poll.Answered(), Differing: len(differing)}
 		if last := n.polled.Swap(new(report)); ctx.Err() != nil || last != nil && *last == report {
