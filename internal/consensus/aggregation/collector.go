@@ -99,6 +99,7 @@ type Collector struct {
 	votes   *p2p.Stream
 	tellers *p2p.Stream
 	hubs    *p2p.Stream
+	mates   *p2p.Stream
 	records *records
 
 	standing atomic.Pointer[standing]
@@ -150,6 +151,7 @@ func New(config Config) (*Collector, error) {
 	c.records = newRecords(c)
 	c.votes, c.tellers = c.newStream("votes/1"), c.newStream("tellers/1")
 	c.hubs = config.Host.Stream(p2p.StreamConfig{Name: hubStream, MessageBytesMax: addressBytesMax, PerSecond: 2, Burst: 24, Handle: c.receiveHub})
+	c.mates = config.Host.Stream(p2p.StreamConfig{Name: matesStream, MessageBytesMax: matesBytesMax, PerSecond: 2, Burst: 24, Handle: c.receiveMates})
 	return c, nil
 }
 
