@@ -38,12 +38,15 @@ type Roll struct {
 func Take(nowMs, era uint64, answers []Answer) *Roll {
 	roll := &Roll{TakenAtMs: nowMs, Era: era, VotesHeard: slices.ContainsFunc(answers, func(a Answer) bool { return a.Voting })}
 	places := make(map[rest.RollGroup]int)
+	releases := make(map[string]rest.RollGroup) // Each text is read once, since there are few.
 	for _, a := range answers {
-		release, variant := splitRelease(a.Release)
-		group := rest.RollGroup{
-			Owner: a.Owner, Settings: a.Settings, Variant: variant, Release: Printable(release), Contact: Printable(string(a.Contact)),
-			Absent: roll.VotesHeard && !a.Voting,
+		group, read := releases[string(a.Release)]
+		if !read {
+			release, variant := splitRelease(a.Release)
+			group.Release, group.Variant = Printable(release), variant
+			releases[string(a.Release)] = group
 		}
+		group.Owner, group.Settings, group.Contact, group.Absent = a.Owner, a.Settings, Printable(string(a.Contact)), roll.VotesHeard && !a.Voting
 		place, found := places[group]
 		if !found {
 			place = len(roll.Groups)
