@@ -175,3 +175,24 @@ func TestCallsThatWaitForHoldersLeaveRoomForTheirCallersOthers(t *testing.T) {
 		}
 	})
 }
+
+func TestASecondAnswerAboutATransferWakesNoCall(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := amongOthers(t)
+		transfer, id := n.sign(nil)
+		n.post(transfer, "").wantEither("syncing")
+		for _, isNews := range []bool{true, false} {
+			_, changed := n.Pool.OnlyHere(nil)
+			n.Pool.NoteHeld([]wire.Hash{id})
+			woken := false
+			select {
+			case <-changed:
+				woken = true
+			default:
+			}
+			if woken != isNews {
+				t.Errorf("the answer was news: %t, and it woke the calls: %t", isNews, woken)
+			}
+		}
+	})
+}

@@ -57,12 +57,16 @@ func (p *Pool) TakeSought() (sought []wire.Hash, awaited bool) {
 func (p *Pool) NoteHeld(ids []wire.Hash) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	news := false
 	for _, id := range ids {
-		if _, c := p.kept.find(id); c != nil {
+		_, c := p.kept.find(id)
+		if news = news || c == nil || c.holder != holderFound; c != nil {
 			c.holder = holderFound
 		}
 	}
-	p.announceHolders()
+	if news { // Over far links several peers answer about each, and every call that waits would wake for each answer.
+		p.announceHolders()
+	}
 }
 
 func (p *Pool) announceHolders() {
