@@ -147,6 +147,14 @@ func (e *Executor) Withdraw(w ledger.Withdrawal) error {
 // right, and otherwise the damage, which is no verdict.
 func (e *Executor) proved(failure error) error { return cmp.Or(e.draft.Prove(), failure) }
 
+// EndBuilt is [Executor.End] for a block that this node has made. A work block has yet to be mined, and seldom will be.
+func (e *Executor) EndBuilt() (*state.View, error) {
+	if e.terms.Kind == ledger.KindWork {
+		e.draft.Tentative()
+	}
+	return e.End()
+}
+
 // End ends the block, and returns the state after it. That is yet to be sealed: see [state.View.Seal].
 func (e *Executor) End() (*state.View, error) {
 	if err := e.endBlock(); err != nil {

@@ -95,6 +95,30 @@ func TestAfterAStartNoBlockReadsTheBucketsOfAFullTipWhicheverQuartersItChanges(t
 	}
 }
 
+func TestATentativeSealLeavesItsParentsBucketsForTheBlockThatWins(t *testing.T) {
+	fs := &countingFS{FS: vfs.NewMem()}
+	store, m, _ := onDisk(t, fs)
+	addresses := slices.Collect(maps.Keys(span(scattered, 0, 300, 7)))
+	for amount, tentative := range []bool{true, true, false} {
+		draft, after := store.Committed().Draft(), maps.Clone(m)
+		for _, address := range addresses {
+			must(t, draft.Move(bank, address, ledger.Amount(amount+1)))
+			after[bank] -= ledger.Amount(amount + 1)
+			after[address] += ledger.Amount(amount + 1)
+		}
+		if fs.reads.Store(0); tentative {
+			draft.Tentative()
+		}
+		if view, err := draft.Seal(); err != nil || view.Root() != after.root() {
+			t.Fatalf("sibling %d has the wrong root (%v)", amount, err)
+		}
+		// The first must also read the buckets.
+		if reads := fs.reads.Load(); amount > 0 && reads > int64(len(addresses))*11/10 {
+			t.Errorf("sealing sibling %d took %d reads for %d accounts", amount, reads, len(addresses))
+		}
+	}
+}
+
 func TestWrongBucketsInTheCacheAreOnlyAMiss(t *testing.T) {
 	store, m, addresses := onDisk(t, vfs.NewMem())
 	view := store.Committed()

@@ -30,6 +30,7 @@ type Draft struct {
 	hasRecords bool
 	seed       maphash.Seed // Payers choose addresses.
 	feeds      []*account   // The records that count the accounts' feeds.
+	task       task         // That of its seal.
 }
 
 // account is also a record, whose row then stands in for the address.
@@ -43,8 +44,13 @@ func (a *account) tip() uint16 { return tipOf(a.key[:]) }
 
 // Draft starts a state that follows v.
 func (v *View) Draft() *Draft {
-	return &Draft{parent: v, table: make([]*account, 1), seed: maphash.MakeSeed()}
+	return &Draft{parent: v, table: make([]*account, 1), seed: maphash.MakeSeed(), task: changing}
 }
+
+// Tentative says that the state will probably be dropped, as nearly every miner's template is. Its seal then leaves the
+// parent's buckets in the cache, and not its own. The block that wins changes much the same accounts, and would otherwise
+// find none of their buckets there. It changes no result.
+func (d *Draft) Tentative() { d.task = trying }
 
 // slot returns where the table has a name, or would have.
 func (d *Draft) slot(name *ledger.Address, record bool) **account {
@@ -195,7 +201,7 @@ func (d *Draft) Seal() (*View, error) {
 
 // End returns the draft as it stands, not yet sealed. Another draft can start from that at once. This one must not be used again.
 func (d *Draft) End() (*View, error) {
-	parent, accounts := d.parent, inKeyOrder(d.count, d.fetched...)
+	parent, task, accounts := d.parent, d.task, inKeyOrder(d.count, d.fetched...)
 	difference := &delta{accounts: make([]Change, 0, len(accounts))}
 	for _, a := range accounts {
 		if a.Before != a.After {
@@ -209,13 +215,13 @@ func (d *Draft) End() (*View, error) {
 	if len(difference.accounts) > 0 {
 		view.link = &link{from: parent.link, step: step{delta: difference}}
 	}
-	view.sealing = sync.OnceValue(func() error { return view.sealAfter(parent, accounts, difference) })
+	view.sealing = sync.OnceValue(func() error { return view.sealAfter(parent, accounts, difference, task) })
 	return view, nil
 }
 
 // sealAfter proves the accounts that v was made from, and fills in the hashes of its difference from its parent.
-func (v *View) sealAfter(parent *View, accounts []*account, difference *delta) error {
-	hashes, top, err := parent.visit(accounts, changing)
+func (v *View) sealAfter(parent *View, accounts []*account, difference *delta, task task) error {
+	hashes, top, err := parent.visit(accounts, task)
 	if err != nil {
 		return err
 	}

@@ -38,7 +38,10 @@ const (
 	reading  task = iota // It fills in the balance.
 	proving              // It checks the balance that was read before.
 	changing             // It checks that, and hashes the new one.
+	trying               // The same, for a state that will probably be dropped. See [Draft.Tentative].
 )
+
+func (t task) changes() bool { return t == changing || t == trying }
 
 // sealerMemory is used again for each batch of tips.
 type sealerMemory struct {
@@ -77,7 +80,7 @@ func (s source) seal(accounts []*account, cache *bucketCache, task task) (*delta
 	var shares [coldSharesMax]delta
 	var tips []tipChange
 	var buckets []summaryChange
-	if task == changing {
+	if task.changes() {
 		tips, buckets = make([]tipChange, len(accounts)), make([]summaryChange, len(accounts))
 	}
 	atOnce := sealedAtOnce
@@ -86,7 +89,7 @@ func (s source) seal(accounts []*account, cache *bucketCache, task task) (*delta
 	}
 	err := s.inShares(len(accounts), func(c *cursor, share, first, end int) {
 		own := sealer{cursor: c, sealerMemory: c.sealing, cache: cache, task: task}
-		if first, end = boundary(first), boundary(end); task == changing {
+		if first, end = boundary(first), boundary(end); task.changes() {
 			own.delta = delta{tips: tips[first:first:end], buckets: buckets[first:first:end]}
 		}
 		for first < end && c.err == nil {
@@ -115,7 +118,7 @@ func (s *sealer) sealTips(accounts []*account) {
 		tip := &s.tips[i]
 		tip.after = s.update(tip.at, tip.band, 1, tip.accounts)
 	}
-	if s.settle(); s.err == nil && s.task == changing {
+	if s.settle(); s.err == nil && s.task.changes() {
 		s.record()
 	}
 }
@@ -153,7 +156,13 @@ func (s *sealer) openTips(accounts []*account) {
 	for _, tip := range s.stale {
 		s.readBuckets(tip.band, tip.at, tip.before)
 	}
-	s.settle()
+	if s.settle(); s.err == nil && s.task == trying {
+		for _, tip := range s.stale {
+			if tip.before.Accounts > 0 {
+				s.cache.put(tip.accounts[0].tip(), tip.band, allQuarters)
+			}
+		}
+	}
 }
 
 func (s *sealer) hintLeaves() {
@@ -197,7 +206,7 @@ func (s *sealer) update(at Subtree, b *band, node int, accounts []*account) *Sum
 }
 
 func (s *sealer) becomesLeaf(at Subtree, count uint64, accounts []*account) bool {
-	if s.task != changing || !isLeaf(at, count-min(count, uint64(len(accounts)))) {
+	if !s.task.changes() || !isLeaf(at, count-min(count, uint64(len(accounts)))) {
 		return false
 	}
 	for _, a := range accounts {
@@ -226,7 +235,7 @@ func (s *sealer) rebuild(at Subtree, before *Summary, accounts []*account) *Summ
 			a.Before = s.old.balanceOf(a.key)
 		} else if s.old.balanceOf(a.key) != a.Before || !a.record && s.old.balanceOf(a.key.counter()) != a.counted {
 			s.corrupt("row %x was read as %d with the count %d, which its leaf does not hold", a.key, a.Before, a.counted)
-		} else if s.task == changing && a.After != a.Before {
+		} else if s.task.changes() && a.After != a.Before {
 			s.new, rest = rest.patchOne(s.new, &a.key, a.After)
 			changed = true
 		}
@@ -279,7 +288,7 @@ func (s *sealer) record() {
 		if *tip.after != *tip.before {
 			s.delta.tips = append(s.delta.tips, tipChange{tip.accounts[0].tip(), *tip.before, *tip.after})
 		}
-		if tip.after.Accounts > 0 {
+		if tip.after.Accounts > 0 && s.task == changing {
 			s.cache.put(tip.accounts[0].tip(), tip.band, tip.known)
 		}
 	}

@@ -132,7 +132,7 @@ func (f *Forks) seal(accounts *state.View) {
 
 // End ends a child that is being built, and returns its state and its StateRoot. It fails only with [blocktree.ErrNoHistory].
 func (b Branch) End(child *apply.Executor, version ledger.Version) (accounts *state.View, root wire.Hash, err error) {
-	if accounts, err = child.End(); err != nil {
+	if accounts, err = child.EndBuilt(); err != nil {
 		b.forks.db.Fatal(err)
 	}
 	if version.RootTrails() {
