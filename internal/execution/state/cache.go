@@ -21,21 +21,28 @@ type bucketCache [cacheShards]struct {
 
 const shardTips = 1 << residentDepth / cacheShards
 
-// get reports whether it has filled in a band's quarters, and the buckets of some of them.
-func (c *bucketCache) get(tip uint16, into *band, some quarterSet) bool {
-	shard := &c[tip/shardTips]
-	shard.mu.Lock()
-	defer shard.mu.Unlock()
-	place := shard.places[tip%shardTips]
-	if place > 0 {
-		kept := shard.pages.at(int(place - 1))
-		*into.quarters() = kept.quarters
-		some.copy(into.buckets(), &kept.page)
+// fill gives each tip's band its quarters, and the buckets of those that it knows. One that is empty or not here gets
+// empty buckets, and knows them all. Neighbours share one lock, since no read can overlap the taking of one.
+func (c *bucketCache) fill(tips []openTip) {
+	for len(tips) > 0 {
+		number := tips[0].number / shardTips
+		shard := &c[number]
+		shard.mu.Lock()
+		for ; len(tips) > 0 && tips[0].number/shardTips == number; tips = tips[1:] {
+			tip := &tips[0]
+			if place := shard.places[tip.number%shardTips]; place > 0 && tip.before.Accounts > 0 {
+				kept := shard.pages.at(int(place - 1))
+				*tip.band.quarters() = kept.quarters
+				tip.known.copy(tip.band.buckets(), &kept.page)
+			} else {
+				*tip.band.buckets(), tip.known = page{}, allQuarters
+			}
+		}
+		shard.mu.Unlock()
 	}
-	return place > 0
 }
 
-// put is the reverse of get.
+// put keeps a band's quarters, and the buckets of some of them.
 func (c *bucketCache) put(tip uint16, from *band, some quarterSet) {
 	shard := &c[tip/shardTips]
 	shard.mu.Lock()

@@ -55,6 +55,7 @@ type sealerMemory struct {
 
 type openTip struct {
 	at            Subtree
+	number        uint16
 	accounts      []*account
 	band          *band
 	known         quarterSet // Those whose buckets the band has.
@@ -134,15 +135,22 @@ func (s *sealer) openTips(accounts []*account) {
 			count++
 		}
 		tip := openTip{at: subtreeOf(accounts[0].key, residentDepth), accounts: accounts[:count], band: s.opened.take()}
-		tip.before = s.keep(s.top.lookup(tip.at))
+		tip.number = accounts[0].tip()
 		for _, a := range tip.accounts {
 			tip.known |= quarterOf(&a.key)
 		}
-		if tip.before.Accounts == 0 || !s.cache.get(accounts[0].tip(), tip.band, tip.known) {
-			*tip.band.buckets(), tip.known = page{}, allQuarters
-		}
-		tip.band.foldBuckets(&s.hasher, tip.known)
 		s.tips, accounts = append(s.tips, tip), accounts[count:]
+	}
+	// Each tip misses the processor's caches in the tree, and again in the buckets. In short loops those misses overlap.
+	for i := range s.tips {
+		s.tips[i].before = s.top.tip(s.tips[i].number)
+	}
+	for i := range s.tips {
+		s.tips[i].before = s.keep(*s.tips[i].before)
+	}
+	s.cache.fill(s.tips)
+	for i := range s.tips {
+		s.tips[i].band.foldBuckets(&s.hasher, s.tips[i].known)
 	}
 	s.hasher.run()
 	for i := range s.tips {
@@ -159,7 +167,7 @@ func (s *sealer) openTips(accounts []*account) {
 	if s.settle(); s.err == nil && s.task == trying {
 		for _, tip := range s.stale {
 			if tip.before.Accounts > 0 {
-				s.cache.put(tip.accounts[0].tip(), tip.band, allQuarters)
+				s.cache.put(tip.number, tip.band, allQuarters)
 			}
 		}
 	}
@@ -286,10 +294,10 @@ func (s *sealer) record() {
 	for i := range s.tips {
 		tip := &s.tips[i]
 		if *tip.after != *tip.before {
-			s.delta.tips = append(s.delta.tips, tipChange{tip.accounts[0].tip(), *tip.before, *tip.after})
+			s.delta.tips = append(s.delta.tips, tipChange{tip.number, *tip.before, *tip.after})
 		}
 		if tip.after.Accounts > 0 && s.task == changing {
-			s.cache.put(tip.accounts[0].tip(), tip.band, tip.known)
+			s.cache.put(tip.number, tip.band, tip.known)
 		}
 	}
 }

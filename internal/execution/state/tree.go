@@ -69,6 +69,18 @@ func (t *tree) lookup(at Subtree) Summary {
 	return Summary{}
 }
 
+// tip is [tree.lookup] for a tip, and does not yet read the summary, which nobody may change. So the misses of many can overlap.
+func (t *tree) tip(tip uint16) *Summary {
+	for shift := residentDepth - pageBits; t != nil; shift -= pageBits {
+		place := tip >> shift % pageWidth
+		if tips := t.tips[place]; tips != nil {
+			return &tips.page[tip%pageWidth]
+		}
+		t = t.children[place]
+	}
+	return new(Summary)
+}
+
 // lookup finds a subtree in the page that hangs from that depth.
 func (p *keptPage) lookup(at Subtree, depth uint16) Summary {
 	place, width := placeOf(&at, depth), 1<<(depth+pageBits-at.Depth)
