@@ -2,6 +2,7 @@ package archive
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -23,47 +24,79 @@ func (a *Archive) Transfer(record *Record, index uint32) (transfer ledger.Transf
 	if block, cached := a.blocks.Peek(record.Hash); cached && int(index) < len(block.Body.Transfers) {
 		return block.Body.Transfers[index], true
 	}
-	ref, count := record.Ref(), record.Header.TransferCount
-	start, end, found := a.offsetPair(ref, 0)
+	body, count := a.openBody(record.Ref()), record.Header.TransferCount
+	defer a.closeBody(&body)
+	start, end, found := body.offsetPair(0)
 	if !found || index >= count {
 		return transfer, false
 	}
-	from, to, found := a.offsetPair(ref, start+int(index)*offsetBytes)
+	from, to, found := body.offsetPair(start+int(index)*offsetBytes)
 	if index == count-1 {
 		to = end - start
 	}
 	if !found || to < from || to-from > partBytes {
 		return transfer, false
 	}
-	encoded, found := a.readSpan(ref, start+from, to-from)
+	encoded, found := body.span(start+from, to-from)
 	found = found && wire.Unmarshal(encoded, &transfer) == nil
 	return transfer, found
 }
 
-func (a *Archive) offsetPair(ref ledger.Ref, at int) (first, second int, found bool) {
-	pair, found := a.readSpan(ref, at, 2*offsetBytes)
+// A bodyReader reads spans of one encoded body. It keeps the part that it read last, since the first has the offsets of
+// the lists and of most transfers, and each part costs a read and a checksum.
+type bodyReader struct {
+	rows   *pebble.Iterator
+	key    []byte // That of the body.
+	number int    // Of the part.
+	part   []byte // It lasts until rows moves.
+	failed bool
+}
+
+func (a *Archive) openBody(ref ledger.Ref) bodyReader {
+	first, end := bodySpan(ref)
+	rows, err := a.db.NewIter(&pebble.IterOptions{LowerBound: first, UpperBound: end})
+	a.must(err)
+	return bodyReader{rows: rows, key: first, number: -1}
+}
+
+// closeBody forgives the failure of a part's value, which only means that the body is damaged.
+func (a *Archive) closeBody(r *bodyReader) {
+	if closed := r.rows.Close(); !r.failed {
+		a.must(closed)
+	}
+}
+
+// load leaves no part if that one is missing or damaged.
+func (r *bodyReader) load(number int) {
+	if number == r.number {
+		return
+	}
+	r.number, r.part = number, nil
+	if r.rows.SeekGE(binary.BigEndian.AppendUint16(slices.Clip(r.key), uint16(number))) {
+		part, err := disk.ReplaceableValue(r.rows)
+		if r.failed = err != nil; !r.failed {
+			r.part = part
+		}
+	}
+}
+
+func (r *bodyReader) offsetPair(at int) (first, second int, found bool) {
+	pair, found := r.span(at, 2*offsetBytes)
 	if !found {
 		return 0, 0, false
 	}
 	return int(binary.LittleEndian.Uint32(pair)), int(binary.LittleEndian.Uint32(pair[offsetBytes:])), true
 }
 
-// readSpan reads size bytes of an encoded body, from that position.
-func (a *Archive) readSpan(ref ledger.Ref, at, size int) (span []byte, found bool) {
-	_, end := bodySpan(ref)
-	first := binary.BigEndian.AppendUint16(bodyKey(ref), uint16(at/partBytes))
-	skip := at % partBytes
-	rows, err := a.db.NewIter(&pebble.IterOptions{LowerBound: first, UpperBound: end})
-	a.must(err)
-	for more := rows.First(); more; more = len(span) < size && rows.Next() {
-		var part []byte
-		if part, err = disk.ReplaceableValue(rows); err != nil || len(part) < skip {
-			break
+// span copies size bytes, from that position.
+func (r *bodyReader) span(at, size int) (span []byte, found bool) {
+	for len(span) < size {
+		next := at + len(span)
+		if r.load(next / partBytes); len(r.part) <= next%partBytes {
+			return nil, false
 		}
-		span, skip = append(span, part[skip:min(len(part), skip+size-len(span))]...), 0
+		rest := r.part[next%partBytes:]
+		span = append(span, rest[:min(len(rest), size-len(span))]...)
 	}
-	if closed := rows.Close(); err == nil {
-		a.must(closed)
-	}
-	return span, len(span) == size
+	return span, true
 }
