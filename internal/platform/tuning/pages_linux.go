@@ -7,6 +7,7 @@ import (
 	"iter"
 	"math/rand/v2"
 	"os"
+	"runtime/debug"
 	"strings"
 	"time"
 	"unsafe"
@@ -18,8 +19,9 @@ import (
 
 // A node wakes for little work on scattered memory, so much of its time goes to finding pages. Huge pages spare that.
 //
-// If the kernel gave them on first touch, any goroutine might wait while it made room, and memory that is barely used
-// would count in full. So one goroutine asks for them afterwards, and only where the small pages are nearly all in use.
+// When the kernel gives them on first touch, any goroutine may wait while it makes room, and memory that is barely used
+// counts in full. So only the bottom of the heap gets them that way, which Go fills first and gives back last. For the
+// rest one goroutine asks afterwards, and only where the small pages are nearly all in use. journal/huge-pages.md has the gains.
 const (
 	hugePageBytes = 2 << 20
 	gatherEvery   = 20 * time.Second
@@ -27,12 +29,45 @@ const (
 	scarceFor = 5 * time.Minute
 	// One small page in absentShare may be missing, which bounds what the process grows by.
 	absentShare = 8
+	// Processes that start together get in each other's way, so the program's pages are asked for a few times.
+	programTriesMax, programTryEvery = 5, time.Second
 )
 
-// gatherPages runs until ctx ends, unless the machine's owner has turned huge pages off.
+// hugePagesAllowed is false if the machine's owner has turned them off.
+func hugePagesAllowed() bool {
+	setting, err := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled")
+	return err == nil && !bytes.Contains(setting, []byte("[never]"))
+}
+
+// growInHugePages has the heap's next so many bytes come in huge pages as they are touched. That costs half as much as
+// gathering them, and serves a heap that grows under pressure, when nothing is gathered.
+//
+// Advice lasts only as long as its mapping, and Go maps its heap as it grows. So the heap is grown now, by an allocation
+// that is never touched and takes no memory.
+func growInHugePages(size uint64) {
+	if hugePagesAllowed() {
+		_ = unix.Madvise(make([]byte, size), unix.MADV_HUGEPAGE) // Small pages will do.
+		debug.FreeOSMemory()
+	}
+}
+
+// gatherProgram asks for huge pages for the program's own code, which every process of it then shares.
+// It reports whether to ask again, as it is for a file that has yet to reach the disk.
+func gatherProgram() (again bool) {
+	mappings, _ := os.ReadFile("/proc/self/maps") // Without them there is nothing to do.
+	for _, run := range runsOf(programPagesIn(string(mappings)), func(uintptr) bool { return true }) {
+		again = run.gather() == unix.EAGAIN || again
+	}
+	return again
+}
+
+// gatherPages runs until ctx ends.
 func gatherPages(ctx context.Context) {
-	if setting, err := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled"); err != nil || bytes.Contains(setting, []byte("[never]")) {
+	if !hugePagesAllowed() {
 		return
+	}
+	for try := 0; try < programTriesMax && gatherProgram() && await.Sleep(ctx, programTryEvery); {
+		try++
 	}
 	// The first gathering takes some 0.4 s. So it comes after catching up, and at different times in nodes that start together.
 	if !await.Sleep(ctx, gatherEvery/2+rand.N(gatherEvery)) {
@@ -45,8 +80,7 @@ func gatherPages(ctx context.Context) {
 		}
 		mappings, _ := os.ReadFile("/proc/self/maps") // Without them there is nothing to do.
 		for _, run := range runsOf(hugePagesIn(string(mappings)), chosen.choose) {
-			// This changes no byte, so it is harmless if the mapping has changed meanwhile. Linux before 6.1 refuses it.
-			if _, _, errno := unix.Syscall(unix.SYS_MADVISE, run.from, run.to-run.from, unix.MADV_COLLAPSE); errno == unix.ENOMEM || errno == unix.EBUSY {
+			if errno := run.gather(); errno == unix.ENOMEM || errno == unix.EBUSY {
 				await.Sleep(ctx, scarceFor)
 				break
 			}
@@ -55,6 +89,12 @@ func gatherPages(ctx context.Context) {
 }
 
 type pageRun struct{ from, to uintptr }
+
+// gather changes no byte, so it is harmless if the mapping has changed meanwhile. Linux before 6.1 refuses it.
+func (r pageRun) gather() unix.Errno {
+	_, _, errno := unix.Syscall(unix.SYS_MADVISE, r.from, r.to-r.from, unix.MADV_COLLAPSE)
+	return errno
+}
 
 // runsOf joins the wanted pages that are neighbours, since each request disturbs all of the machine's cores.
 func runsOf(pages iter.Seq[uintptr], wanted func(at uintptr) bool) (runs []pageRun) {
@@ -72,10 +112,18 @@ func runsOf(pages iter.Seq[uintptr], wanted func(at uintptr) bool) (runs []pageR
 
 // hugePagesIn yields each place where one would fit, in the mappings that are private and writable and have no file.
 func hugePagesIn(mappings string) iter.Seq[uintptr] {
+	return placesIn(mappings, " rw-p 00000000 00:00 0")
+}
+
+// programPagesIn is [hugePagesIn] for the mappings of code.
+func programPagesIn(mappings string) iter.Seq[uintptr] { return placesIn(mappings, " r-xp ") }
+
+// placesIn looks at the mappings whose bounds are followed by that text.
+func placesIn(mappings, kind string) iter.Seq[uintptr] {
 	return func(yield func(uintptr) bool) {
 		for line := range strings.Lines(mappings) {
 			var from, to uintptr
-			if bounds, _, anonymous := strings.Cut(line, " rw-p 00000000 00:00 0"); anonymous {
+			if bounds, _, wanted := strings.Cut(line, kind); wanted {
 				_, _ = fmt.Sscanf(bounds, "%x-%x", &from, &to) // A failure leaves the range empty.
 			}
 			for at := (from + hugePageBytes - 1) &^ (hugePageBytes - 1); at+hugePageBytes <= to; at += hugePageBytes {

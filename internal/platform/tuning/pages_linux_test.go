@@ -1,7 +1,13 @@
 package tuning
 
 import (
+	"bytes"
+	"os"
+	"os/exec"
+	"runtime"
 	"slices"
+	"strconv"
+	"strings"
 	"testing"
 	"unsafe"
 
@@ -19,6 +25,49 @@ func TestHugePagesAreSoughtOnlyWithinTheProcessesOwnMemory(t *testing.T) {
 	if got := slices.Collect(hugePagesIn(mappings)); !slices.Equal(got, []uintptr{0x10200000, 0x10400000, 0x20000000}) {
 		t.Fatalf("got %x", got)
 	}
+	if got := slices.Collect(programPagesIn(mappings)); len(got) != 16 || got[0] != 0x400000 || got[15] != 0x2200000 {
+		t.Fatalf("the program has %x", got)
+	}
+}
+
+func TestTheHeapGrowsInHugePagesAndTakesNoMemoryBeforehand(t *testing.T) {
+	if !hugePagesAllowed() {
+		t.Skip("this machine has no huge pages")
+	}
+	const child, size = "LARCHMONT_TEST_CHILD", 256 << 20
+	if os.Getenv(child) == "" { // The heap must be as fresh as a node's, or what other tests have freed would be used first.
+		cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.run="+t.Name(), "-test.timeout=1m")
+		cmd.Env = append(os.Environ(), child+"=1")
+		if output, err := cmd.CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, output)
+		}
+		return
+	}
+	// advisedKB sums a field over the mappings that have the advice.
+	advisedKB := func(field string) (sum int) {
+		mappings, err := os.ReadFile("/proc/self/smaps")
+		if err != nil {
+			t.Fatal(err)
+		}
+		last := 0
+		for line := range strings.Lines(string(mappings)) {
+			if words := strings.Fields(line); words[0] == field {
+				last, _ = strconv.Atoi(words[1])
+			} else if words[0] == "VmFlags:" && slices.Contains(words, "hg") {
+				sum += last
+			}
+		}
+		return sum
+	}
+	growInHugePages(size)
+	if mapped, resident := advisedKB("Size:"), advisedKB("Rss:"); mapped < size>>10 || resident > size>>10/8 {
+		t.Fatalf("%d KB have the advice, and %d of them are resident", mapped, resident)
+	}
+	used := bytes.Repeat([]byte{1}, size/2)
+	if resident := advisedKB("Rss:"); resident < len(used)>>10*3/4 {
+		t.Errorf("only %d KB of the next %d came from there", resident, len(used)>>10)
+	}
+	runtime.KeepAlive(used)
 }
 
 func TestARunOfHugePagesSpansNeitherAGapNorAnUnwantedPage(t *testing.T) {

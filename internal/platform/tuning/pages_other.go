@@ -5,3 +5,5 @@ package tuning
 import "context"
 
 func gatherPages(context.Context) {}
+
+func growInHugePages(uint64) {}

@@ -20,6 +20,7 @@ func Run(ctx context.Context, budget Budget) {
 	if os.Getenv("LARCHMONT_TUNING") == "off" {
 		return
 	}
+	growInHugePages(budget.CeilingBytes / 4 * 3)
 	var pages sync.WaitGroup
 	defer pages.Wait()
 	pages.Go(func() { gatherPages(ctx) })
