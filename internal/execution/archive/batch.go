@@ -71,8 +71,13 @@ func (b *Batch) SetLateFinality(timeMs uint64) {
 
 // PutBlock stores a block of any fork.
 func (b *Batch) PutBlock(record *Record, block *ledger.Block) {
+	LendEncoded(&block.Body, func(body []byte) { b.PutEncoded(record, block, body) })
+}
+
+// PutEncoded is [Batch.PutBlock] for a caller that has the body from [LendEncoded].
+func (b *Batch) PutEncoded(record *Record, block *ledger.Block, body []byte) {
 	b.PutRecord(record)
-	b.putBody(record.Ref(), &block.Body)
+	b.putBody(record.Ref(), body)
 	b.afterCommit = append(b.afterCommit, func() { b.archive.cache(record.Hash, block) })
 }
 

@@ -109,11 +109,16 @@ func (b *Batch) putParts(key, whole []byte) {
 // encodings holds the memory in which bodies are encoded.
 var encodings = sync.Pool{New: func() any { return new([]byte) }}
 
-func (b *Batch) putBody(ref ledger.Ref, body *ledger.Body) {
+// LendEncoded calls use with a body in SSZ, which lasts until that returns.
+func LendEncoded(body *ledger.Body, use func(encoded []byte)) {
 	encoded := encodings.Get().(*[]byte)
 	defer encodings.Put(encoded)
 	*encoded = wire.MustAppend((*encoded)[:0], body)
-	b.putParts(bodyKey(ref), *encoded)
+	use(*encoded)
+}
+
+func (b *Batch) putBody(ref ledger.Ref, encoded []byte) {
+	b.putParts(bodyKey(ref), encoded)
 	b.afterCommit = append(b.afterCommit, func() { b.archive.damaged.Remove(ref.Hash) })
 }
 

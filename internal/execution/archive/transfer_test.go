@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
+	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
 
 func TestEachTransferIsReadFromItsPartsWhereverThoseAreCut(t *testing.T) {
@@ -17,7 +18,7 @@ func TestEachTransferIsReadFromItsPartsWhereverThoseAreCut(t *testing.T) {
 	}
 	record := &Record{Hash: block.Header.Hash(), Header: block.Header}
 	batch := g.NewBatch()
-	batch.putBody(record.Ref(), &block.Body)
+	batch.putBody(record.Ref(), wire.MustMarshal(&block.Body))
 	batch.Commit()
 	for i, want := range block.Body.Transfers {
 		if got, found := g.Transfer(record, uint32(i)); !found || !reflect.DeepEqual(got, want) {

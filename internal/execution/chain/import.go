@@ -337,9 +337,11 @@ func (c *Chain) discard(record *archive.Record, err error) {
 }
 
 func (c *Chain) store(record *archive.Record, block *ledger.Block) {
-	c.config.Spare.Put(record.Hash, block)
 	batch := c.archive.NewBatchFor(block.Body.Weight())
-	batch.PutBlock(record, block)
+	archive.LendEncoded(&block.Body, func(body []byte) {
+		c.config.Spare.PutEncoded(record.Hash, &block.Header, body)
+		batch.PutEncoded(record, block, body)
+	})
 	batch.Commit()
 	c.wanted.Remove(record.Hash)
 	if record.Validated {

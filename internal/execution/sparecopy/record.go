@@ -34,14 +34,13 @@ type record struct {
 
 func (r *record) marksFinality() bool { return r.headerBytes == 0 }
 
-// encode lays out a record in buffer. A nil block makes the mark of finality.
-func encode(buffer []byte, hash wire.Hash, block *ledger.Block) (record, []byte) {
+// encode lays out a record in buffer. A nil header makes the mark of finality.
+func encode(buffer []byte, hash wire.Hash, header *ledger.Header, body []byte) (record, []byte) {
 	r, encoded := record{hash: hash, sound: true}, append(buffer[:0], make([]byte, headBytes)...)
-	if block != nil {
-		encoded = wire.MustAppend(encoded, &block.Header)
-		r.headerBytes = uint32(len(encoded) - headBytes)
-		encoded = wire.MustAppend(encoded, &block.Body)
-		r.bodyBytes = uint32(len(encoded)-headBytes) - r.headerBytes
+	if header != nil {
+		encoded = wire.MustAppend(encoded, header)
+		r.headerBytes, r.bodyBytes = uint32(len(encoded)-headBytes), uint32(len(body))
+		encoded = append(encoded, body...)
 	}
 	r.checksum = crc32.Checksum(encoded[headBytes:], castagnoli)
 	head := append(encoded[:0], hash[:]...)

@@ -206,15 +206,20 @@ func (s *Store) spoil(sh *shelf, why error) {
 
 // Put keeps a block, unless it has a sound copy already.
 func (s *Store) Put(hash wire.Hash, block *ledger.Block) {
-	if s != nil && !s.holds(ledger.Ref{Height: block.Header.Height, Hash: hash}) {
-		s.write(block.Header.Height, hash, block)
+	s.PutEncoded(hash, &block.Header, wire.MustMarshal(&block.Body))
+}
+
+// PutEncoded is [Store.Put] for a caller that has the body in SSZ.
+func (s *Store) PutEncoded(hash wire.Hash, header *ledger.Header, body []byte) {
+	if s != nil && !s.holds(ledger.Ref{Height: header.Height, Hash: hash}) {
+		s.write(header.Height, hash, header, body)
 	}
 }
 
 // MarkFinal notes for [Newer] that a block is final under a beacon genesis.
 func (s *Store) MarkFinal(block ledger.Ref, beacon wire.Hash) {
 	if s != nil {
-		s.write(block.Height, markOf(block.Hash, beacon), nil)
+		s.write(block.Height, markOf(block.Hash, beacon), nil, nil)
 	}
 }
 
@@ -223,7 +228,7 @@ func markOf(block, beacon wire.Hash) wire.Hash {
 	return wire.Sum("spare copy is final", slices.Concat(block[:], beacon[:]))
 }
 
-func (s *Store) write(height uint64, hash wire.Hash, block *ledger.Block) {
+func (s *Store) write(height uint64, hash wire.Hash, header *ledger.Header, body []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	sh := s.use(s.shelf(height / shelfBlocks))
@@ -239,7 +244,7 @@ func (s *Store) write(height uint64, hash wire.Hash, block *ledger.Block) {
 		}
 		sh.files, sh.writer, sh.written, s.named = append(sh.files, number), file, 0, true
 	}
-	r, encoded := encode(s.buffer, hash, block)
+	r, encoded := encode(s.buffer, hash, header, body)
 	if cap(encoded) <= bufferBytesMax {
 		s.buffer = encoded
 	}
@@ -247,7 +252,7 @@ func (s *Store) write(height uint64, hash wire.Hash, block *ledger.Block) {
 	r.path, r.offset = s.recordsPath(sh, sh.files[len(sh.files)-1]), sh.written+headBytes
 	sh.written += int64(n)
 	// A mark is not worth a sync of its own.
-	if s.grow(sh, n); block != nil && !slices.Contains(s.unsynced, sh.writer) {
+	if s.grow(sh, n); header != nil && !slices.Contains(s.unsynced, sh.writer) {
 		s.unsynced = append(s.unsynced, sh.writer)
 	}
 	switch {
