@@ -28,6 +28,7 @@
 //	transfer-offers/1  up to 1,024 ids of transfers that the sender holds; the last may be a marker, which asks for an answer
 //	transfer-wants/1   those of them that the receiver lacks
 //	gather/2           the time of a coming proposal, which asks for transfers; with the top bit set, only for clients'
+//	hub-subscribe/1    nothing; asks a hub to push, for 20 s, the transfers that it hears at first hand
 //	bundles/1          nothing; nodes of the second release push bundles only to a host that lists it
 //
 // # Limits
@@ -35,7 +36,7 @@
 //   - Origins and hops are not signed. Peers that lie about them cannot stop a transfer, but can make it come by pull, and can bring back the
 //     copies of a flood (journal/transfer-relay.md). The first 3 s or so of a new origin's transfers are flooded too.
 //   - An origin's number shows which transfers entered at the same node, until that node restarts.
-//   - What a node alone holds after a cut leaves it at 1,024 transfers a second, unless its clients' would then expire, and at one a block
+//   - What a node alone holds after a cut leaves it at 1,024 transfers a second, unless they would then expire or wait over 40 s, and at one a block
 //     if each pays the next one's fee.
 //   - That a peer holds a transfer is that peer's word.
 package txgossip
