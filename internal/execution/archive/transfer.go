@@ -30,7 +30,7 @@ func (a *Archive) Transfer(record *Record, index uint32) (transfer ledger.Transf
 	if !found || index >= count {
 		return transfer, false
 	}
-	from, to, found := body.offsetPair(start+int(index)*offsetBytes)
+	from, to, found := body.offsetPair(start + int(index)*offsetBytes)
 	if index == count-1 {
 		to = end - start
 	}

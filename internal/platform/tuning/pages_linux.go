@@ -21,7 +21,7 @@ import (
 //
 // When the kernel gives them on first touch, any goroutine may wait while it makes room, and memory that is barely used
 // counts in full. So only the bottom of the heap gets them that way, which Go fills first and gives back last. For the
-// rest one goroutine asks afterwards, and only where the small pages are nearly all in use. journal/huge-pages.md has the gains.
+// rest one goroutine asks afterwards, and only where the small pages are nearly all in use. journal/a-cheaper-engine.md has the gains.
 const (
 	hugePageBytes = 2 << 20
 	gatherEvery   = 20 * time.Second
