@@ -1,13 +1,17 @@
 package httpapi
 
 import (
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/execution/httpapi/admission"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
 
@@ -112,6 +116,32 @@ func TestANodeThatHasJustStartedDelaysTheRefusalsOfACrowd(t *testing.T) {
 		if prompt < promptSyncingPerSecond || prompt > 3*promptSyncingPerSecond {
 			t.Errorf("it refused %d in a second", prompt)
 		}
+	})
+}
+
+func TestATransferThatWaitsForRoomTakesNoTurnsUntilThereIsSomeOrItIsFinal(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := stakedNode(t, func(o *options) { o.poolMax = 1 })
+		var offered atomic.Int32
+		n.offers = admission.NewJoint(transfersPerTurn, func(some []*inquiry) { offered.Add(int32(len(some))); n.offer(some) })
+		first, _ := n.sign(nil)
+		second, _ := n.sign(nil)
+		n.post(first, "").wantStatus(http.StatusAccepted, "pending")
+		n.post(second, "?wait=10s").wantProblem(http.StatusTooManyRequests, rest.CodeBusy)
+		if offered.Load() != 2 {
+			t.Errorf("two transfers were offered %d times", offered.Load())
+		}
+
+		answered := make(chan reply)
+		go func() { answered <- n.post(second, "?wait=10s") }()
+		time.Sleep(singlePulseInterval / 2)
+		// Between two pulses it gets room by way of a peer, becomes final, and leaves the mempool full again.
+		n.finalize(n.propose())
+		n.check(errors.Join(n.Pool.AddRemote([]ledger.Transfer{second})...))
+		n.finalize(n.propose())
+		third, _ := n.sign(nil)
+		n.post(third, "").wantStatus(http.StatusAccepted, "pending")
+		(<-answered).wantStatus(http.StatusOK, "finalized finalized")
 	})
 }
 

@@ -149,8 +149,11 @@ func (s *Server) await(c *call, poll longPoll, open []*inquiry, report func([]*i
 		case <-w.woken:
 			all = false
 		case <-pulse:
+			if all = false; report == nil && len(open) == 1 && s.stillRefused(open[0]) {
+				continue
+			}
 			readAfter, _ := s.watches.latest()
-			if all, news = false, s.offerAll(c, open); len(news) > 0 {
+			if news = s.offerAll(c, open); len(news) > 0 {
 				s.watches.extend(w, those(news, (*inquiry).open), readAfter)
 				open = slices.DeleteFunc(open, func(q *inquiry) bool { return !q.open() && slices.Contains(news, q) })
 			}
@@ -183,6 +186,16 @@ func (s *Server) await(c *call, poll longPoll, open []*inquiry, report func([]*i
 		}
 	}
 	return nil
+}
+
+// stillRefused reports whether to offer a transfer again would be in vain. It needs no turn, which in an overload thousands of
+// calls would ask for at each pulse, ahead of new payments. One that has expired, or that a block has lately settled, is owed its outcome.
+func (s *Server) stillRefused(q *inquiry) bool {
+	if q.unsent == nil || q.unsent.ExpiresAtMs <= s.Clock.NowMs() || !s.Pool.OutbidAll(q.subnet, []*ledger.Transfer{q.unsent})[0] {
+		return false
+	}
+	_, settled := s.outcomes.Load().Find(q.unsent.ID(s.Chain.ChainID()))
+	return !settled
 }
 
 func (s *Server) readAll(c *call, inquiries []*inquiry) error {
