@@ -94,7 +94,7 @@ func (f *Fetcher) dispatch(now time.Time) {
 		}
 		open, waiting := w.candidates(now, slices.ContainsFunc(w.requests, func(r *request) bool { return now.Sub(r.began) >= f.unraced(w) }))
 		if len(open) > 0 {
-			if source, full := f.choose(w, open, now); awaited || !full {
+			if source, full := f.choose(w, open, awaited, now); awaited || !full {
 				f.ask(w, source.Remote, probes, now)
 				if room = min(room, f.room(now)); w.Need == Ahead && errors.Is(w.err, p2p.ErrBusy) {
 					room = 0 // The pieces behind it must not get there first.

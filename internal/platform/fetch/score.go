@@ -97,7 +97,10 @@ func (f *Fetcher) loads() map[origin]load {
 
 // choose returns the source that would answer soonest, of those with the best odds. One that has no score is taken to be
 // as quick as the quickest. After a first try the chosen peers come first, so that callers cannot fill every attempt.
-func (f *Fetcher) choose(w *want, open []Source, now time.Time) (_ Source, full bool) {
+//
+// If that source is full, a piece that is not awaited goes to one that has room and would send it within the horizon. A far peer
+// that has one request at a time looks slow, and would otherwise never be asked for more.
+func (f *Fetcher) choose(w *want, open []Source, awaited bool, now time.Time) (_ Source, full bool) {
 	type ranked struct {
 		Source
 		passed  int
@@ -136,8 +139,13 @@ func (f *Fetcher) choose(w *want, open []Source, now time.Time) (_ Source, full 
 		all[i] = r
 	}
 	rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
-	best := slices.MinFunc(all, func(a, b ranked) int {
+	slices.SortStableFunc(all, func(a, b ranked) int {
 		return cmp.Or(cmp.Compare(a.Odds, b.Odds), cmp.Compare(a.passed, b.passed), cmp.Compare(a.seconds, b.seconds))
 	})
+	best := all[0]
+	standsIn := func(r ranked) bool { return !r.full && r.Odds == best.Odds && r.seconds <= horizon.Seconds() }
+	if i := slices.IndexFunc(all, standsIn); best.full && !awaited && i >= 0 {
+		best = all[i]
+	}
 	return best.Source, best.full
 }
