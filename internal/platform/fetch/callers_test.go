@@ -36,3 +36,19 @@ func TestALonePeerGetsMoreThanTwoPiecesOnlyOnceOthersHaveHadTimeToConnect(t *tes
 		}
 	})
 }
+
+// The first peer to connect is asked for the headers, and the others come a moment later.
+func TestAQuickAnswerOfHeadersDoesNotGetTheFirstPeerAllTheFirstPieces(t *testing.T) {
+	play(t, "one peer", 100*mb, func(t *testing.T, w *world) {
+		first := &peer{name: "first", delay: 280 * ms}
+		w.get(Want{Need: Next}, 29*kb, first)
+		time.AfterFunc(100*ms, func() {
+			if pieces := first.asked.Load() - 1; pieces != 2 {
+				t.Errorf("it was asked for %d pieces at once, want 2", pieces)
+			}
+		})
+		if !w.pull(8, 200*kb, 200*kb, first) {
+			t.Error("not every piece came")
+		}
+	})
+}

@@ -221,6 +221,6 @@ func (f *Fetcher) answered(w *want, r *request, now time.Time) {
 			t.againAt = now
 		}
 	}
-	f.credit(r, now)
+	f.credit(w, r, now)
 	f.remove(w, nil)
 }

@@ -20,7 +20,7 @@ const (
 	callerDiscount = 4
 	// A peer serves eight requests at once.
 	peerRequestsMax, peerBytesMax = 8, 4 << 20
-	// A peer's answers share its pace, and so end together. One that has no score is asked for little unless it stays alone.
+	// A peer's answers share its pace, and so end together. One that has sent no piece yet is asked for little unless it stays alone.
 	// Else the first to connect would get all the first pieces, and the one that is needed first would take as long as eight.
 	unscoredBytesMax = 2 * pieceBytes
 )
@@ -45,6 +45,8 @@ type score struct {
 	bytesPerSecond float64
 	at             time.Time
 	verifiedBytes  int64 // In all.
+	// sentPiece says that the score rests on more than the small answers with which a catch-up begins, such as headers.
+	sentPiece bool
 }
 
 func (f *Fetcher) scoreOf(remote p2p.Remote, now time.Time) (s score, known bool) {
@@ -54,14 +56,14 @@ func (f *Fetcher) scoreOf(remote p2p.Remote, now time.Time) (s score, known bool
 
 // credit scores a request by all that its source delivered meanwhile. A score can only double, so that
 // a peer cannot make up for a stall with one quick answer.
-func (f *Fetcher) credit(r *request, now time.Time) {
+func (f *Fetcher) credit(w *want, r *request, now time.Time) {
 	s, known := f.scoreOf(r.from, now)
 	s.verifiedBytes += max(r.arrival.Bytes.Load(), pieceBytes)
 	speed := perSecond(s.verifiedBytes-r.verifiedBytes, now.Sub(r.began))
 	if known {
 		speed = min(speed, 2*max(s.bytesPerSecond, flowingBytesPerSecond))
 	}
-	s.bytesPerSecond, s.at = speed, now
+	s.bytesPerSecond, s.at, s.sentPiece = speed, now, known && s.sentPiece || w.Need >= Ahead
 	f.scores.Add(originOf(r.from), s)
 }
 
@@ -117,10 +119,12 @@ func (f *Fetcher) choose(w *want, open []Source, awaited bool, now time.Time) (_
 	for i, source := range open {
 		speed, load := quickest, loads[originOf(source.Remote)]
 		r := ranked{Source: source, full: load.requests >= peerRequestsMax || load.bytes >= peerBytesMax}
-		if s, known := f.scoreOf(source.Remote, now); known {
+		s, known := f.scoreOf(source.Remote, now)
+		if known {
 			speed = s.bytesPerSecond
 			r.full = r.full || float64(load.bytes) > speed*horizon.Seconds()
-		} else if (len(open) > 1 || !f.settled) && load.bytes >= unscoredBytesMax {
+		}
+		if tried := known && s.sentPiece; !tried && (len(open) > 1 || !f.settled) && load.bytes >= unscoredBytesMax {
 			// It must not stay the best, or a few chosen peers would leave all the callers idle for a round trip.
 			r.full, speed = true, speed/callerDiscount
 		}
