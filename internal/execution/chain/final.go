@@ -20,7 +20,10 @@ import (
 const (
 	// A run costs the memory of a full block of version 2, or of one larger block, and no more.
 	runTransfersMax = ledger.TransfersMax
-	runBlocksMax    = 64
+	// A run of finalized blocks may be as large as the largest block. Most of its cost is to prove and hash each account that it
+	// touches, once, and the same accounts are busy in block after block.
+	finalRunTransfersMax = ledger.TransfersMaxEver
+	runBlocksMax         = 64
 	// loneTransfersMin make a block worth a run of its own, for the signatures that are then left out.
 	loneTransfersMin = 2 * smallTransfersMax
 )
@@ -100,7 +103,7 @@ func (c *Chain) nextRun(blocks []*ledger.Block) (run []*ledger.Block, worthwhile
 	weight := func(block *ledger.Block) int { return block.Body.Weight() + len(block.Body.Withdrawals) }
 	count, total := 1, weight(blocks[0])
 	for ; count < min(len(blocks), runBlocksMax); count++ {
-		if total += weight(blocks[count]); total > runTransfersMax {
+		if total += weight(blocks[count]); total > finalRunTransfersMax {
 			break
 		}
 	}

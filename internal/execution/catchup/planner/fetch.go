@@ -14,7 +14,9 @@ import (
 const (
 	// WindowLegs of the leader's may be on their way, or waiting to be imported. Of smaller legs there may be
 	// windowLegsMax, as long as they take no more memory than that.
-	WindowLegs, windowLegsMax = 8, 64
+	WindowLegs, windowLegsMax = 8, 128
+	// windowTransfersMax are two of the longest runs, so that one can arrive while the other is imported.
+	windowTransfersMax = 2 * ledger.TransfersMaxEver
 	// A leg ends after LegBlocksMax, or with the block that brings its weight to LegTransfersMax. It ends before that block
 	// if it would not fit one answer, since a leg that fails keeps nothing.
 	// Most end sooner: see [fetching.legTransfers].
@@ -168,7 +170,7 @@ func (p *Planner) beginImport(q *pursuit, first *leg) {
 	first.state = importing
 	for last := first; last.final; {
 		i := slices.IndexFunc(p.legs, func(l *leg) bool { return l.from == last.top.Height+1 && l.final && l.state == arrived && q.needs(l) })
-		if i < 0 || weight+p.legs[i].weight > ledger.TransfersMax {
+		if i < 0 || weight+p.legs[i].weight > ledger.TransfersMaxEver {
 			break
 		}
 		last = p.legs[i]
@@ -210,7 +212,7 @@ func (p *Planner) askForBlocks() {
 
 // fitsWindow reports whether the leader may want one more leg, beside some of a given weight in all.
 func fitsWindow(legs int, weight uint32) bool {
-	return legs < WindowLegs || legs < windowLegsMax && weight < WindowLegs*LegTransfersMax
+	return legs < WindowLegs || legs < windowLegsMax && weight < windowTransfersMax
 }
 
 // legTransfers is the weight at which a leg is large enough. One peer sends a leg, and none of it is executed until all
