@@ -38,7 +38,7 @@ func TestHowLongASlowPeerHoldsUpAQuestion(t *testing.T) {
 	} {
 		race.Bubble(t, func(t *testing.T) {
 			began := time.Now()
-			_, from, _ := fetch.Get(t.Context(), fetch.New(fetching(slot, nil)), inOrder(c.need, "slow", "quick"),
+			_, from, _ := fetch.Get(t.Context(), fetch.New(fetching(slot)), inOrder(c.need, "slow", "quick"),
 				func(ctx context.Context, peer p2p.PeerID, arrived *p2p.Arrival) (bool, error) {
 					for i := 0; i < 5 && peer == "slow" && await.Sleep(ctx, step); i++ {
 						arrived.Bytes.Add(c.bytesPerStep)
@@ -63,7 +63,7 @@ func TestAnAnswerThatLosesItsPlaceIsAskedForAgainLikeABusyOne(t *testing.T) {
 	} {
 		race.Bubble(t, func(t *testing.T) {
 			next := fmt.Errorf("a range: %w", c.first)
-			_, _, err := fetch.Get(t.Context(), fetch.New(fetching(time.Second, nil)), inOrder(fetch.Next, "only"),
+			_, _, err := fetch.Get(t.Context(), fetch.New(fetching(time.Second)), inOrder(fetch.Next, "only"),
 				func(context.Context, p2p.PeerID, *p2p.Arrival) (_ bool, err error) {
 					err, next = next, nil
 					return true, err

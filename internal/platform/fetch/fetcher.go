@@ -39,6 +39,8 @@ type Config struct {
 	ShortQueue bool
 	// DiscardedBytes, unless nil, is [p2p.Host.DiscardedBytes].
 	DiscardedBytes func() int64
+	// NoteDownlink, unless nil, is [p2p.Host.NoteDownlink].
+	NoteDownlink func(bytesPerSecond float64)
 }
 
 // A Fetcher shares one line among many wants. It is safe for concurrent use, and needs no goroutine while it is idle.
@@ -201,7 +203,9 @@ func (f *Fetcher) answered(w *want, r *request, now time.Time) {
 		f.line.width = max(f.line.width, perSecond(f.lineBytes()-r.lineBytes, took), 1)
 	}
 	if w.Need == Ahead {
-		f.line.lastPieceBytes = r.arrival.Bytes.Load()
+		if f.line.lastPieceBytes = r.arrival.Bytes.Load(); f.config.NoteDownlink != nil {
+			f.config.NoteDownlink(f.line.width)
+		}
 	}
 	if r.probes && len(w.requests) > 1 {
 		f.line.failedProbes = 0

@@ -68,7 +68,7 @@ type Config struct {
 	// NarrowWindows has each stream begin with yamux's own window of 256 KiB. It is for a host that asks for answers
 	// whose size it cannot know. On a narrow line those would all be on their way, ahead of votes, before it could drop any.
 	// Each step of Scale doubles it, up to 2 MiB. A compact block of 65,536 transfers has 590 KB, and one that does not
-	// fit what is left of the window is a round trip late (journal/the-pipeline.md).
+	// fit what is left of the window is a round trip late (journal/the-pipeline.md). See also [Host.NoteDownlink].
 	NarrowWindows bool
 
 	Logger  *slog.Logger
@@ -95,6 +95,7 @@ type Host struct {
 	bans      *bans
 	reach     reach
 	discarded atomic.Int64
+	widening  widening
 	bulk      *fairshare.Pacer[Subnet]
 	urgent    *fairshare.Rates[Subnet]
 	unread    *fairshare.Rates[Subnet]

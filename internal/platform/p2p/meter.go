@@ -57,6 +57,7 @@ func bufferBytes(length uint32) int { return 1 << bits.Len32(max(length, 16)-1) 
 type meteredConn struct {
 	net.Conn
 
+	first     *firstWindow
 	account   *account
 	discarded *atomic.Int64
 	// header has as much of the next one as has come, after bodyLeft more bytes. Only yamux's one reader uses them.
@@ -71,6 +72,7 @@ type meteredConn struct {
 
 func (c *meteredConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
+	c.first.follow()
 	for rest := p[:n]; len(rest) > 0; {
 		body := min(c.bodyLeft, int64(len(rest)))
 		rest, c.bodyLeft = rest[body:], c.bodyLeft-body
@@ -203,7 +205,9 @@ func (s *meteredSession) As(target any) bool {
 
 func (s *meteredSession) OpenStream(ctx context.Context) (network.MuxedStream, error) {
 	s.conn.opening()
+	s.conn.first.opening.RLock()
 	stream, err := s.session.OpenStream(ctx)
+	s.conn.first.opening.RUnlock()
 	if err != nil {
 		return nil, asLibp2p(err)
 	}

@@ -14,7 +14,10 @@ type rawConn struct {
 }
 
 func newRawConn(t *testing.T) rawConn {
-	return rawConn{t, &meteredConn{account: new(budget).open(t.Context(), Subnet{}, nil), discarded: new(atomic.Int64), meters: map[uint32]*meter{}, nextID: 2}}
+	return rawConn{t, &meteredConn{
+		first: &firstWindow{widening: new(widening)}, account: new(budget).open(t.Context(), Subnet{}, nil),
+		discarded: new(atomic.Int64), meters: map[uint32]*meter{}, nextID: 2,
+	}}
 }
 
 func (c rawConn) frame(kind byte, flags uint16, id, length uint32) error {

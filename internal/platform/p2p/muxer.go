@@ -107,15 +107,16 @@ func (m *muxer) newConn(conn net.Conn, inbound bool, scope network.PeerScope, wi
 		m.host.metrics.shed.Inc()
 		_ = conn.Close() // That ends yamux's session, which closes the rest.
 	})
+	first := &firstWindow{settings: m.yamux, usual: m.yamux.InitialStreamWindowSize, widening: &m.host.widening}
 	metered := &meteredSession{conn: &meteredConn{
-		Conn: charged, account: charged.account, discarded: &m.host.discarded,
+		Conn: charged, first: first, account: charged.account, discarded: &m.host.discarded,
 		meters: map[uint32]*meter{}, nextID: firstID,
 	}}
 	if withDatagrams {
 		metered.carrier = m.host.carry(conn, scope.Peer(), location, inbound, charged.account)
 		charged.Conn = metered.carrier
 	}
-	if metered.MuxedConn, err = m.yamux.NewConn(metered.conn, inbound, windowScope{PeerScope: scope, conn: charged}); err != nil {
+	if metered.MuxedConn, err = first.settings.NewConn(metered.conn, inbound, windowScope{PeerScope: scope, conn: charged}); err != nil {
 		_ = charged.Close()
 		return nil, err
 	}
