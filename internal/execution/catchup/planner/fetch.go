@@ -14,9 +14,9 @@ import (
 const (
 	// WindowLegs of the leader's may be on their way, or waiting to be imported. Of smaller legs there may be
 	// windowLegsMax, as long as they take no more memory than that.
-	WindowLegs, windowLegsMax = 8, 128
-	// windowTransfersMax are two of the longest runs, so that one can arrive while the other is imported.
-	windowTransfersMax = 2 * ledger.TransfersMaxEver
+	WindowLegs, windowLegsMax = 8, 64
+	// Under a finalized block the window holds two of the longest runs, so that one can arrive while the other is imported.
+	finalWindowTransfers = 2 * ledger.TransfersMaxEver
 	// A leg ends after LegBlocksMax, or with the block that brings its weight to LegTransfersMax. It ends before that block
 	// if it would not fit one answer, since a leg that fails keeps nothing.
 	// Most end sooner: see [fetching.legTransfers].
@@ -188,7 +188,7 @@ func (p *Planner) askForBlocks() {
 		busy = busy || l.wanted
 	}
 	for place, q := range p.pursuits {
-		for i, legs, weight := 0, 0, uint32(0); i < len(q.lacking) && (legs == 0 || place == 0 && fitsWindow(legs, weight)); legs++ {
+		for i, legs, weight := 0, 0, uint32(0); i < len(q.lacking) && (legs == 0 || place == 0 && q.fitsWindow(legs, weight)); legs++ {
 			l := p.legAt(q, i)
 			if l == nil {
 				l = p.newLeg(q, i)
@@ -211,8 +211,11 @@ func (p *Planner) askForBlocks() {
 }
 
 // fitsWindow reports whether the leader may want one more leg, beside some of a given weight in all.
-func fitsWindow(legs int, weight uint32) bool {
-	return legs < WindowLegs || legs < windowLegsMax && weight < windowTransfersMax
+func (q *pursuit) fitsWindow(legs int, weight uint32) bool {
+	if q.Final != nil {
+		return legs < WindowLegs || legs < 2*windowLegsMax && weight < finalWindowTransfers
+	}
+	return legs < WindowLegs || legs < windowLegsMax && weight < WindowLegs*LegTransfersMax
 }
 
 // legTransfers is the weight at which a leg is large enough. One peer sends a leg, and none of it is executed until all
