@@ -406,3 +406,37 @@ func TestMinedBlocksUnderAFinalizedOneShareCommitsAndLeaveTheSameHistory(t *test
 		check(t, node.CheckState())
 	})
 }
+
+// Each run proves and hashes the busy accounts again.
+func TestFullMinedBlocksUnderAFinalizedOneShareACommitAndCanBeUndone(t *testing.T) {
+	const full = 3
+	net, settings, commits := chaintest.NewNetwork(t), chaintest.ThresholdAt(100), 0
+	unsigned := func(c *chain.Config) { c.Verified = chain.Unchecked }
+	maker, rival := net.Node(settings, unsigned), net.Node(settings)
+	blocks := []*ledger.Block{maker.GenesisBlock()}
+	for height := range full {
+		transfers := make([]ledger.Transfer, ledger.TransfersMax)
+		for i := range transfers {
+			transfers[i] = ledger.Transfer{
+				Payer: net.Address(0), Payee: net.Address(1), Amount: 1, Fee: 1,
+				Reference: ledger.Reference{byte(i), byte(i >> 8), byte(height)}, ExpiresAtMs: chaintest.GenesisMs + ledger.LifetimeMaxMs,
+			}
+		}
+		block := maker.Mine(chaintest.Last(blocks), transfers...)
+		if maker.Take(block); len(block.Body.Transfers) != len(transfers) {
+			t.Fatalf("block %d has %d transfers", block.Header.Height, len(block.Body.Transfers))
+		}
+		blocks = append(blocks, block)
+	}
+	node := net.Node(settings, func(c *chain.Config) { c.OnHeadChange = func(chain.HeadChange) { commits++ } })
+	if takeFinal(t, node, blocks[1:]); commits != 1 {
+		t.Errorf("it made %d commits, want one", commits)
+	}
+	if !maps.Equal(historyRows(t, node), historyRows(t, maker)) {
+		t.Error("its history differs from that of a node which executed each block")
+	}
+	fork := rival.Extend(ledger.KindWork, blocks[0], 2*full)
+	node.Take(fork...)
+	node.WantHead(chaintest.Last(fork))
+	check(t, node.CheckState())
+}
