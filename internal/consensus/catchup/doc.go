@@ -3,8 +3,8 @@
 // "Head or syncing", waits for.
 //
 // A gap of a few blocks is fetched by hash. A longer one is fetched as ranges, several at a time
-// and from several peers, while earlier ones are verified and executed. Newer blocks, whole or compact, get
-// only the room on the line that those leave. Past about a thousand blocks the
+// and from several peers, while earlier ones are verified and executed. Those that have arrived meanwhile are imported as one.
+// Newer blocks, whole or compact, get only the room on the line that those leave. Past about a thousand blocks the
 // node follows era proofs from the newest set that it trusts, and restarts at a finalized block.
 //
 // Its package planner makes the decisions, and is pure. This package asks, checks and imports.
