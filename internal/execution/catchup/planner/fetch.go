@@ -15,6 +15,8 @@ const (
 	// WindowLegs of the leader's may be on their way, or waiting to be imported. Of smaller legs there may be
 	// windowLegsMax, as long as they take no more memory than that.
 	WindowLegs, windowLegsMax = 8, 64
+	// Under a finalized block the window holds two of the longest runs, so that one can arrive while the other is imported.
+	finalWindowTransfers = 2 * ledger.TransfersMaxEver
 	// A leg ends after LegBlocksMax, or with the block that brings its weight to LegTransfersMax. It ends before that block
 	// if it would not fit one answer, since a leg that fails keeps nothing.
 	// Most end sooner: see [fetching.legTransfers].
@@ -168,7 +170,7 @@ func (p *Planner) beginImport(q *pursuit, first *leg) {
 	first.state = importing
 	for last := first; last.final; {
 		i := slices.IndexFunc(p.legs, func(l *leg) bool { return l.from == last.top.Height+1 && l.final && l.state == arrived && q.needs(l) })
-		if i < 0 || weight+p.legs[i].weight > ledger.TransfersMax {
+		if i < 0 || weight+p.legs[i].weight > ledger.TransfersMaxEver {
 			break
 		}
 		last = p.legs[i]
@@ -186,7 +188,7 @@ func (p *Planner) askForBlocks() {
 		busy = busy || l.wanted
 	}
 	for place, q := range p.pursuits {
-		for i, legs, weight := 0, 0, uint32(0); i < len(q.lacking) && (legs == 0 || place == 0 && fitsWindow(legs, weight)); legs++ {
+		for i, legs, weight := 0, 0, uint32(0); i < len(q.lacking) && (legs == 0 || place == 0 && q.fitsWindow(legs, weight)); legs++ {
 			l := p.legAt(q, i)
 			if l == nil {
 				l = p.newLeg(q, i)
@@ -209,7 +211,10 @@ func (p *Planner) askForBlocks() {
 }
 
 // fitsWindow reports whether the leader may want one more leg, beside some of a given weight in all.
-func fitsWindow(legs int, weight uint32) bool {
+func (q *pursuit) fitsWindow(legs int, weight uint32) bool {
+	if q.Final != nil {
+		return legs < WindowLegs || legs < 2*windowLegsMax && weight < finalWindowTransfers
+	}
 	return legs < WindowLegs || legs < windowLegsMax && weight < WindowLegs*LegTransfersMax
 }
 
