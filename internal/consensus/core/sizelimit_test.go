@@ -188,34 +188,3 @@ func TestABlockThatWasMadeDuringASlowRoundVouchesForNoLargerOne(t *testing.T) {
 	b.finalizeIn(child, b.core.turn+1)
 	b.wantRoom(beacon.FirstRank, 8192)
 }
-
-// A trip of votes takes 750 ms, and a round 4 s whatever its block holds.
-func TestAfterAStallTheRoundTripForMissingTransfersShrinksNoBlock(t *testing.T) {
-	const tripTurns, roundTurns = 3, 16
-	b, head := handedOff(t)
-	b.at(head.Header.Slot + 2*pacemaker.StallSlots)
-	play := func(transfers uint32, full bool, turns beacon.Turn) {
-		head = b.opener(head, b.core.slot+1, loaded(transfers, full))
-		b.atTurn(head.Header.Turn())
-		b.offer(head, Gossiped)
-		b.judge(head, ledger.Valid)
-		b.atTurn(head.Header.Turn() + turns)
-		b.vote(signed(notarize(head), 0, 1, 2, 3, 4, 5))
-		b.atTurn(head.Header.Turn() + turns + tripTurns)
-		b.vote(certificate(finalize(head)))
-	}
-	for range 3 {
-		play(pacemaker.WholeTransfersMax, true, 2*tripTurns)
-	}
-	for _, room := range []uint32{4096, 5120, 6400} {
-		b.wantRoom(beacon.FirstRank, room)
-		play(room, true, roundTurns)
-	}
-	for range 16 { // The backlog is gone, and mempools agree again.
-		play(100, false, 2*tripTurns)
-	}
-	for range 3 {
-		play(8000, true, roundTurns)
-	}
-	b.wantRoom(beacon.FirstRank, 6400)
-}

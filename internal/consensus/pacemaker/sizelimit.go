@@ -56,8 +56,6 @@ type sizes struct {
 	// waryRounds are left of those after a stall.
 	waryRounds int
 	overran    bool
-	// drifted says that there has been a stall since the network was last calm, so that mempools hold different backlogs.
-	drifted bool
 	// trips are those of finalize votes, which take as long whatever a block holds.
 	trips lastFew[beacon.Turn]
 }
@@ -100,29 +98,18 @@ func (p *Pacemaker) NoteNotarized(b *Block) {
 	s := &p.sizes
 	if b.parent != nil && b.parent.stalledUntil(b.turn.Slot()) {
 		s.fits.lowerTo(firstRoom)
-		s.uneasyRounds, s.waryRounds, s.drifted = calmRounds, waryRounds, true
+		s.uneasyRounds, s.waryRounds = calmRounds, waryRounds
 	}
 	if s.uneasyRounds, s.waryRounds = max(s.uneasyRounds-1, 0), max(s.waryRounds-1, 0); b.Full {
 		s.uneasyRounds = calmRounds
 	}
-	s.drifted = s.drifted && s.uneasyRounds > 0
 	if afterACut := b.Full && b.Transfers <= WholeTransfersMax; afterACut {
 		return
 	}
 	// A block that was made early waits for its parent's round to end.
 	began := max(b.turn, p.raisedIn)
 	anyway := 2*s.trips.median() + p.slack.stalled + patience(p.chain.UnfinalizedRounds())
-	tookMs := p.clock.TurnStartMs(p.turn) - p.clock.TurnStartMs(min(began+anyway, p.turn))
-	s.note(b, tookMs-min(p.askingMs(), tookMs), began > b.turn)
-}
-
-// askingMs allows for the round trip in which voters ask for a block's transfers, while their mempools differ. That takes
-// as long for few as for many. On long links it is most of [workMs], and the room would shrink with no round any shorter.
-func (p *Pacemaker) askingMs() uint64 {
-	if !p.sizes.drifted {
-		return 0
-	}
-	return min(2*uint64(p.sizes.trips.median())*p.clock.SlotMs/beacon.TurnsPerSlot, workMs)
+	s.note(b, p.clock.TurnStartMs(p.turn)-p.clock.TurnStartMs(min(began+anyway, p.turn)), began > b.turn)
 }
 
 // stalledUntil reports whether a child of b in that slot ends a stall. Mempools drift apart in one, so what fitted before it says little.
