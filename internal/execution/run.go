@@ -300,7 +300,7 @@ func (n *node) assemble(context.Context) (err error) {
 		n.txGossip.Flush()
 		return n.pool.Candidates(timeMs)
 	}, freshPool{n})
-	n.engine.Scale, n.engine.Hurry = n.Scale, tuning.Hurry
+	n.engine.Scale, n.engine.Backlogged, n.engine.Hurry = n.Scale, n.pool.Backlogged, tuning.Hurry
 	n.txGossip = txgossip.New(txgossip.Config{
 		Host: n.host, Pool: n.pool, Scale: n.Scale, Clock: n.Clock, Metrics: n.metrics,
 		NextProposalMs: n.engine.NextProposalMs, Shadowed: n.shadowed, Mined: n.chain.RecentTransfer, PossibleHolders: n.possibleHolders,

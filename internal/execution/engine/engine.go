@@ -44,6 +44,8 @@ type Engine struct {
 	Variant func() string
 	// Scale is how many times the smallest machine this one is. Its blocks hold at most so many times 16,384 transfers.
 	Scale int
+	// Backlogged, unless nil, reports whether more is waiting than the next few blocks will take. They may then hold twice as many.
+	Backlogged func() bool
 	// Hurry, unless nil, is called when the node is slow to build a block, for which the whole network is waiting.
 	Hurry func()
 
@@ -376,8 +378,14 @@ func (e *Engine) GetPayload(ctx context.Context, request engineapi.PayloadReques
 	})
 }
 
+// room bounds the memory that blocks take, but must not make an overload last. The smallest machine is for 10,000 transfers
+// a second, and blocks of 16,384 carry fewer whenever they are over 1.6 s apart. journal/nobody-starves.md has the runs.
 func (e *Engine) room(request engineapi.PayloadRequest) int {
-	return min(cmp.Or(int(request.TransfersMax), math.MaxInt), max(e.Scale, 1)*ledger.TransfersMax)
+	most := max(e.Scale, 1) * ledger.TransfersMax
+	if e.Backlogged != nil && e.Backlogged() {
+		most *= 2
+	}
+	return min(cmp.Or(int(request.TransfersMax), math.MaxInt), most)
 }
 
 // BuiltWithin reports whether the engine has lately been asked for a payload.

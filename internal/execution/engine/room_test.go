@@ -13,3 +13,12 @@ func TestOnlyALargeMachineBuildsLargeBlocks(t *testing.T) {
 		}
 	}
 }
+
+func TestInABacklogTheSmallestMachineCarriesTenThousandASecondInBlocksThreeSecondsApart(t *testing.T) {
+	e := &Engine{Scale: 1, Backlogged: func() bool { return true }}
+	for asked, want := range map[uint32]int{65536: 32768, 4096: 4096} {
+		if got := e.room(engineapi.PayloadRequest{TransfersMax: asked}); got != want {
+			t.Errorf("asked for %d, it has room for %d", asked, got)
+		}
+	}
+}
