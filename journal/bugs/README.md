@@ -752,6 +752,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [Two short spells of wrong answers about now](reads-two-short-wrong-answers.md)
 - [A signer left a lagging engine for a node that was cut off](signer-moved-to-a-node-that-was-cut-off.md)
 - [In a stall under load, one address's `/v1/status` gets `busy`](pending-status-is-busy-in-a-stall.md)
+- [Old transfers were passed by later ones for as long as an overload lasted](overload-a-busy-payer-was-passed-for-ever.md)
 - [One burst on an idle chain was told `busy`](engine-3-a-burst-on-an-idle-chain-was-told-busy.md)
 - [A kill at four fifths of capacity collapsed the network](overload-4-a-crowd-of-waiters-collapsed-the-nodes.md)
 - [A long list of opening balances took a node past its memory](overload-the-network-file-took-a-node-past-its-memory.md)
