@@ -56,6 +56,15 @@ func (t text) transfer(before string, x *ledger.Transfer) text {
 	return t.raw("}")
 }
 
+func (t text) blockTransfer(before string, x *rest.BlockTransfer) text {
+	t = t.raw(before).hex(`{"id":`, x.ID[:]).word(`,"payer":`, x.Payer.String()).word(`,"payee":`, x.Payee.String()).
+		amount(`,"amount":`, x.Amount).amount(`,"fee":`, x.Fee).word(`,"outcome":`, x.Outcome.String())
+	if len(x.Steps) > 0 {
+		t = t.any(`,"steps":`, x.Steps)
+	}
+	return t.raw("}")
+}
+
 func (t text) receipt(before string, r *rest.Receipt) text {
 	return t.raw(before).hex(`{"chain_id":`, r.ChainID[:]).hex(`,"id":`, r.ID[:]).transfer(`,"transfer":`, &r.Transfer).
 		word(`,"outcome":`, string(r.Outcome)).block(`,"block":`, &r.Block).number(`,"era":`, r.Era).hex(`,"proof":`, r.Proof).raw("}")

@@ -57,6 +57,20 @@ func TestAStatusIsEncodedAsPackageJSONWould(t *testing.T) {
 	})
 }
 
+func TestABlocksTransferIsEncodedAsPackageJSONWould(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var transfer rest.BlockTransfer
+		anyValue(t, reflect.ValueOf(&transfer).Elem())
+		for i := range transfer.Steps {
+			transfer.Steps[i] = ledger.Step{Kind: ledger.StepPay, Amount: 1}
+		}
+		want, err := json.Marshal(&transfer)
+		if got := (text{}).blockTransfer("", &transfer); err != nil || string(got) != string(want) {
+			t.Fatalf("got %s, want %s (%v)", got, want, err)
+		}
+	})
+}
+
 func TestTheNewestBlocksGiveTheAnswersThatTheStoreWould(t *testing.T) {
 	n := stakedNode(t, nil)
 	var sent []ledger.Transfer

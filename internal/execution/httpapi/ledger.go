@@ -116,19 +116,15 @@ func (s *Server) encodeBlock(answer *rest.Block, body *ledger.Body) []byte {
 	outline, _ := json.Marshal(answer) // The shapes of package rest cannot fail.
 	const list = `"transfers":[`
 	at := bytes.Index(outline, []byte(list)) + len(list)
-	text := append(make([]byte, 0, len(outline)+len(body.Transfers)*blockTransferBytesMax+1), outline[:at]...)
-	for i := range body.Transfers {
-		if i > 0 {
-			text = append(text, ',')
-		}
+	whole := append(make(text, 0, len(outline)+len(body.Transfers)*blockTransferBytesMax+1), outline[:at]...)
+	for i, before := 0, ""; i < len(body.Transfers); i, before = i+1, "," {
 		t := &body.Transfers[i]
-		encoded, _ := json.Marshal(&rest.BlockTransfer{
+		whole = whole.blockTransfer(before, &rest.BlockTransfer{
 			ID: t.ID(s.Chain.ChainID()), Payer: t.Payer, Payee: t.Payee, Amount: t.Amount, Fee: t.Fee, Outcome: body.Outcomes[i],
 			Steps: t.Steps(),
 		})
-		text = append(text, encoded...)
 	}
-	return append(append(text, outline[at:]...), '\n')
+	return append(append(whole, outline[at:]...), '\n')
 }
 
 func (s *Server) block(name string) (*ledger.Block, query.BlockTag, error) {
