@@ -90,6 +90,35 @@ func TestACallEndsWhenItsClientHangsUp(t *testing.T) {
 	n.check(err)
 }
 
+func TestInACrowdAShortWaitTakesOneGoroutineAndALongOneStillEndsWithItsClient(t *testing.T) {
+	const calls = 100
+	n := stakedNode(t, func(o *options) { o.limits.MemoryMB = 8 })
+	post := func(query string) *socket {
+		polls := n.watches.len()
+		transfer, _ := n.sign(nil)
+		s := n.dial().send(postText(transfer, query))
+		n.eventually("it waits", func() bool { return n.watches.len() != polls })
+		return s
+	}
+	watchers := func() int {
+		stacks := make([]byte, 8<<20)
+		return strings.Count(string(stacks[:runtime.Stack(stacks, true)]), ").backgroundRead(")
+	}
+	others := watchers()
+	for range calls {
+		post("?wait=5m")
+	}
+	n.check(post("?wait=5m").Close())
+	n.eventually("the call that was given up ends", func() bool { return n.watches.len() == calls })
+
+	short := post("?wait=10s")
+	n.eventually("no goroutine watches the short call", func() bool { return watchers() <= others+calls })
+	short.send(statusText)
+	n.finalize(n.propose())
+	short.want("POST", 200, false)
+	short.want("GET", 200, false)
+}
+
 // While a body is outstanding net/http does not watch the connection, so such a call could not be cancelled.
 func TestAReadThatAnnouncesABodyStillEndsWhenItsClientHangsUp(t *testing.T) {
 	n := stakedNode(t, nil)

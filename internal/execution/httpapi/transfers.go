@@ -18,12 +18,10 @@ import (
 const transferBytesMax = rest.TransferTextMax
 
 func (s *Server) sendTransfer(c *call) error {
+	poll, wish, badOptions := s.optionsOf(c.r)
+	c.Unwatch(poll.wait)
 	body, err := c.readBody(transferBytesMax, "send one transfer")
-	if err != nil {
-		return err
-	}
-	poll, wish, err := s.optionsOf(c.r)
-	if err != nil {
+	if err = cmp.Or(err, badOptions); err != nil {
 		return err
 	}
 	transfer, problem := rest.DecodeTransfer(body)

@@ -15,6 +15,8 @@ const (
 	overdueMax = 4 * patience
 	// waitersPatience is for a call whose client has asked to wait. It is about twice what a full block takes on a busy core.
 	waitersPatience = 3 * patience
+	// Clients are a crowd once they hold one part in crowdShare of their memory. A call may then outlast its client by unwatchedMax.
+	crowdShare, unwatchedMax = 8, 10 * time.Second
 	// crowdedLineMax is how many of a client's calls may wait for a turn when it has no room to spare.
 	crowdedLineMax = 256
 )
@@ -42,6 +44,7 @@ type Call struct {
 	gate    *Gate
 	client  *client
 	account *account
+	conn    *connection
 	header  http.Header // Of the answer.
 	// overRate is set if the client had made too many requests, until the call has stood aside for that.
 	overRate bool
@@ -66,7 +69,7 @@ func (g *Gate) Begin(w http.ResponseWriter, r *http.Request) *Call {
 	}
 	g.memory.assign(conn.account, &c.memory)
 	return &Call{
-		gate: g, client: c, account: conn.account, header: w.Header(), overRate: !c.requests.Allow(), rank: ordinary,
+		gate: g, client: c, account: conn.account, conn: conn, header: w.Header(), overRate: !c.requests.Allow(), rank: ordinary,
 	}
 }
 
@@ -117,6 +120,14 @@ func (c *Call) turn(ctx context.Context, j *job) error {
 // in line costs nothing, and a refusal brings the client back. A batch may come back as a call for each of its transfers.
 func (c *Call) WillWait(wait time.Duration) {
 	c.waitsUntil = time.Now().Add(min(wait, waitersPatience))
+}
+
+// Unwatch is for a call that will wait no longer than that, and comes before it reads its body. net/http keeps a second goroutine
+// for each call, to see its client hang up, and the collector scans them all. In a crowd a short call does without, and runs its course.
+func (c *Call) Unwatch(wait time.Duration) {
+	if wait <= unwatchedMax && c.gate.Usage().Bytes > c.gate.config.MemoryBytes/crowdShare {
+		c.conn.unwatched.Store(true)
+	}
 }
 
 // stillWaits returns how much longer the call may stay in line for that reason.

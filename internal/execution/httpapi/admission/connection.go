@@ -52,6 +52,8 @@ type connection struct {
 	// awaitsNext says that net/http is waiting for the first bytes of a request, and holdsNone that it has none of them yet.
 	// It may have had some with the last request, and that one's connection cannot be begun again.
 	awaitsNext, holdsNone atomic.Bool
+	// unwatched has net/http's watch for a hang-up, which is its only read of one byte, end at once. See [Call.Unwatch].
+	unwatched atomic.Bool
 	// served says that there has been an answer.
 	served atomic.Bool
 	// handled says that the present call's headers have all come, and late that they did not in time.
@@ -71,6 +73,9 @@ func (c *connection) SetReadDeadline(at time.Time) error {
 }
 
 func (c *connection) Read(into []byte) (int, error) {
+	if len(into) == 1 && c.unwatched.Swap(false) {
+		return 0, nil
+	}
 	c.holdsNone.Store(c.awaitsNext.Load() && len(into) == readBufferBytes)
 	if c.account.stage.Load() == refused {
 		return 0, net.ErrClosed
@@ -226,6 +231,7 @@ func (g *Gate) follow(conn net.Conn, state http.ConnState) {
 	if c := conn.(*connection); state == http.StateIdle && c.account.stage.CompareAndSwap(answering, unanswered) {
 		c.asked.Store(false)
 		c.handled.Store(false)
+		c.unwatched.Store(false)
 		c.served.Store(true)
 		g.memory.rest(c.account)
 	}
