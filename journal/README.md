@@ -45,6 +45,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [mining-at-the-peak](mining-at-the-peak.md): why the mined chain collapsed at 1,000 transfers a second, and what each remedy is worth.
 - [pressure](pressure.md): how a node knows that it is starved, and what it then does without.
 - [the-switch-on-full-processors](the-switch-on-full-processors.md): upkeep that grew until the handoff, the first payload, and why mining does not count.
+- [a-cheaper-engine](a-cheaper-engine.md): huge pages under pressure, templates that spoiled a cache, and why a free engine would not be enough.
 - [stopgaps](stopgaps.md): what a miner hashes while its engine works.
 
 ## What does a node cost, and how much can it carry?

@@ -39,8 +39,8 @@ func hugePagesAllowed() bool {
 	return err == nil && !bytes.Contains(setting, []byte("[never]"))
 }
 
-// growInHugePages has the heap's next so many bytes come in huge pages as they are touched. That costs half as much as
-// gathering them, and serves a heap that grows under pressure, when nothing is gathered.
+// growInHugePages has the heap's next so many bytes come in huge pages as they are touched. That spares the
+// copy that gathering makes, and serves a heap that grows under pressure, when nothing is gathered.
 //
 // Advice lasts only as long as its mapping, and Go maps its heap as it grows. So the heap is grown now, by an allocation
 // that is never touched and takes no memory.
