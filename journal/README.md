@@ -77,6 +77,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [returners](returners.md): where their seconds go, smaller legs, serving from spare uplink, and one journey after a cut across the threshold.
 - [a-lagging-node](a-lagging-node.md): paying for each transfer once, and why that gained nothing where we looked.
 - [rebuilding-blocks](rebuilding-blocks.md): asking for all that is missing, one budget, the room after a stall, and the half of lagging that pays.
+- [nobody-starves](nobody-starves.md): why a busy day collapsed on busy cores, who was passed, and why a backlog with memos clears slowly.
 - [return-of-the-quorum](return-of-the-quorum.md): from a blackout or a cut back to finality.
 
 ## How does a transfer reach a block without being lost?
