@@ -169,6 +169,9 @@ func (r *Router) load(nowMs uint64, l *link) {
 			continue
 		}
 		_, pruned := l.pruned[t.origin]
+		if r.behind && !pruned {
+			l.follow(Route{t.origin, true}) // Its peer sees no push to prune, and would be flooded once this node has caught up.
+		}
 		switch pushes := !r.behind && (!pruned || r.hopCounts.isLowHop(t.hops)); {
 		case r.upload.sheds(l, t.origin):
 			if l.announceLate(nowMs, t); !pruned {

@@ -48,6 +48,19 @@ func TestARouterThatIsBehindPushesOnlyWhatIsPulled(t *testing.T) {
 	}
 }
 
+func TestARouterThatHasCaughtUpPushesOnlyWhereItIsAskedTo(t *testing.T) {
+	b := newBench("source", "asking", "served")
+	b.SetBehind(true)
+	b.push("source", b.transfer())
+	b.pass(4 * BeatMs)
+	b.SetBehind(false)
+	b.Receive(b.nowMs, "asking", &Message{Routes: []Route{{far, false}}})
+	b.push("source", b.transfer())
+	if b.pass(4 * BeatMs); len(b.to("asking").Pushes) != 1 || len(b.to("served").Pushes) != 0 || len(b.to("served").Announced) != 2 {
+		t.Errorf("its peers were sent %v and %v", b.to("asking"), b.to("served"))
+	}
+}
+
 func TestTheCallersOfASubnetDrawOneCopyBetweenThemWhetherPushedOrPulled(t *testing.T) {
 	const subnets, transfers = 4, 3000
 	b, callers := newBench("source", "honest"), names(4*subnets)
