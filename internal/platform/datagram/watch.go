@@ -131,7 +131,10 @@ func (c *Conn) noteDelay(now time.Duration, delayMs uint32) {
 	} else if c.queuedCount == 1 {
 		c.queuedSince = now
 	}
-	lateMs := max(queueDelayMs, lateTimesUsual*c.usualMs)
+	lateMs := float64(queueDelayMs)
+	if c.samples == usualSamples { // The first may all be of the queue that TCP's slow start makes.
+		lateMs = max(lateMs, lateTimesUsual*c.usualMs)
+	}
 	if heldMs >= lateMs {
 		c.noteLate(now)
 	}
