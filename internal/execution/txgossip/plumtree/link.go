@@ -17,6 +17,8 @@ const (
 	pullReserve = 512
 	// narrowUpstreams are enough for a node that is fetching blocks, and neither votes nor answers clients.
 	narrowUpstreams = 2
+	// A busy node that hears nothing for awayMs was stopped or cut off, though some of its connections may have outlived that.
+	awayMs = 8000
 	// returnLastsMs bounds a return, since in a stall no node comes to the head, and all may have been cut off.
 	returnLastsMs = 30_000
 	// settleMs at the head end it. A node first touches the head while its line is still full.
@@ -120,7 +122,7 @@ func (r *Router) Leave(id Peer) {
 	*l = link{id: id} // Offers still point to it.
 	r.peers = slices.DeleteFunc(r.peers, func(other *link) bool { return other == l })
 	r.transients = slices.DeleteFunc(r.transients, func(other *link) bool { return other == l })
-	r.wasAlone = r.wasAlone || isPeer && len(r.peers) == 0
+	r.wasAway = r.wasAway || isPeer && len(r.peers) == 0
 	r.chooseUpstreams()
 }
 
@@ -143,11 +145,11 @@ func (r *Router) SetFarBehind(farBehind bool) {
 	}
 }
 
-// IsReturning reports whether the node has lately been far behind, or lost every peer, and has yet to settle at the head. It
+// IsReturning reports whether the node has lately been far behind, alone or stopped, and has yet to settle at the head. It
 // should count as behind meanwhile: it still lacks blocks, all its links may be new, and what it hears is old news to its peers.
 func (r *Router) IsReturning(nowMs uint64, atHead bool) bool {
-	if r.wasAlone || r.farBehind {
-		r.wasAlone, r.returnsUntilMs = false, nowMs+returnLastsMs
+	if r.wasAway || r.farBehind {
+		r.wasAway, r.returnsUntilMs = false, nowMs+returnLastsMs
 	}
 	if !atHead {
 		r.settlesMs = nowMs + settleMs

@@ -148,7 +148,12 @@ func TestARouterThatReturnsHasOnlyTwoOfItsNewLinksPushTheOriginsThatItKnows(t *t
 
 func TestAReturnLastsUntilTheNodeHasSettledAtTheHeadOrForHalfAMinute(t *testing.T) {
 	for name, goAway := range map[string]func(*bench){
-		"alone":      func(b *bench) { b.Leave("only"); b.Join("only", "", 0, true, false) },
+		"alone": func(b *bench) { b.Leave("only"); b.Join("only", "", 0, true, false) },
+		"stopped": func(b *bench) {
+			b.pace.busy = true
+			b.Receive(0, "only", &Message{})
+			b.Receive(awayMs, "only", &Message{})
+		},
 		"far behind": func(b *bench) { b.SetFarBehind(true); b.IsReturning(0, false); b.SetFarBehind(false) },
 	} {
 		quick, slow := newBench("only"), newBench("only")

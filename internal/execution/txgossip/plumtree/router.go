@@ -53,7 +53,7 @@ type Router struct {
 	farBehind  bool
 
 	cloggedPeers   int
-	wasAlone       bool // It has lost its last peer since IsReturning was called.
+	wasAway        bool // Since IsReturning was called it has lost its last peer, or a long silence has ended.
 	returnsUntilMs uint64
 	settlesMs      uint64
 

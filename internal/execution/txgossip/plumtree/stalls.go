@@ -32,6 +32,7 @@ func (s *stalls) recentMs(nowMs uint64) uint64 {
 
 // loss is what the links show together.
 type loss struct {
+	wasBusy   bool // At heardMs.
 	heardMs   uint64
 	resumedMs uint64 // When a silence of all links last ended.
 	stallMs   uint64
@@ -44,7 +45,8 @@ func (r *Router) hear(nowMs uint64, l *link) {
 	if nowMs-r.loss.heardMs >= stallMsMin {
 		r.loss.resumedMs = nowMs
 	}
-	r.loss.heardMs = nowMs
+	r.wasAway = r.wasAway || r.loss.wasBusy && nowMs-r.loss.heardMs >= awayMs
+	r.loss.heardMs, r.loss.wasBusy = nowMs, r.pace.busy
 	s := &l.stalls
 	if silenceMs := nowMs - s.heardMs; silenceMs >= stallMsMin {
 		s.silenceMs, s.brokenMs, s.burst = silenceMs, nowMs, 0
