@@ -6,7 +6,10 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -90,6 +93,69 @@ func TestACallerThatCannotBeWaitedForIsToldBusyBeforeItAsks(t *testing.T) {
 	})
 }
 
+// There is room for two connections, and three clients call in turn. So each finds that it has lost its room.
+func TestAnIdleConnectionThatHasLostItsRoomIsServedIfThereIsRoomWhenItAsks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		door := serveWithin(t, 3*connectionBytes-1)
+		callers := make([]net.Conn, 3)
+		for i := range 4 * len(callers) {
+			if i < len(callers) {
+				callers[i] = door.connect(t)
+			}
+			// The later requests are longer than what is read before a connection is let in again.
+			if _, err := io.WriteString(callers[i%len(callers)], strings.Replace(aRequest, "/", "/"+strings.Repeat("x", 200*i), 1)); err != nil {
+				t.Fatal(err)
+			}
+			wantStatus(t, callers[i%len(callers)], http.StatusOK)
+			synctest.Wait()
+		}
+	})
+}
+
+// What net/http had read went with its buffers, and the rest must not be taken for a request.
+func TestAConnectionThatLostItsRoomInTheMiddleOfAPipelinedRequestIsToldBusy(t *testing.T) {
+	for sent := 1; sent < len(aRequest); sent++ {
+		synctest.Test(t, func(t *testing.T) {
+			door := serveWithin(t, 2*connectionBytes-1)
+			caller := door.connect(t)
+			_, _ = io.WriteString(caller, aRequest+aRequest[:sent])
+			wantStatus(t, caller, http.StatusOK)
+			synctest.Wait()
+			_ = door.connect(t).Close()
+			synctest.Wait()
+			_, _ = io.WriteString(caller, aRequest[sent:])
+			wantStatus(t, caller, http.StatusTooManyRequests)
+		})
+	}
+}
+
+// In a starved process each pass of the scheduler's queue takes milliseconds, and clients give up after a second or two.
+func TestABurstOfConnectionsIsAcceptedInAFewPassesOfTheScheduler(t *testing.T) {
+	const burst = 512
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	door := make(arrivals, burst)
+	for range burst {
+		_, socket := net.Pipe()
+		door <- socket
+	}
+	var passes atomic.Int64
+	var other sync.WaitGroup
+	other.Go(func() {
+		for ; len(door) > 0; runtime.Gosched() {
+			passes.Add(1)
+		}
+	})
+	in := &entrance{Listener: door, gate: gateFor(t, burst)}
+	for range burst {
+		if _, err := in.Accept(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if other.Wait(); passes.Load() == 0 || passes.Load() > burst/4 {
+		t.Errorf("other work ran %d times meanwhile", passes.Load())
+	}
+}
+
 func TestHeadersThatTakeTooLongAreToldBusy(t *testing.T) {
 	for sent := range len(aRequest) {
 		for _, served := range []bool{false, true} {
@@ -120,7 +186,7 @@ func TestAnEvictionThatComesLateLeavesTheRefusalItsTime(t *testing.T) {
 		defer g.refusals.stop()
 		door := make(arrivals, 1)
 		caller := door.connect(t)
-		conn, err := entrance{door, g}.Accept()
+		conn, err := (&entrance{Listener: door, gate: g}).Accept()
 		if err != nil {
 			t.Fatal(err)
 		}
