@@ -110,6 +110,26 @@ func TestALossJustAfterAQueueOnAnotherLinkProtectsNothing(t *testing.T) {
 	}
 }
 
+func TestAStallThatOutlastsTheQueueWhichCausedItProtectsNothing(t *testing.T) {
+	for _, queued := range []bool{false, true} {
+		t.Run(fmt.Sprint(queued), func(t *testing.T) {
+			play(t, func(w *world) {
+				a, b := w.newHost(), w.newHost()
+				near, far := w.connect(a, b)
+				if queued {
+					a.do(holdUp(1))
+				}
+				w.talk(near, far, 3000, time.Second)
+				a.harm.Store(nil)
+				time.AfterFunc(6*time.Second, w.loseOnTCP(1, b))
+				if w.talk(near, far, 3000, 7*time.Second); (b.counted("stall") > 0 && b.counted("received") < 50) != queued {
+					w.Errorf("after %d stalls, %d datagrams came", b.counted("stall"), b.counted("received"))
+				}
+			})
+		})
+	}
+}
+
 func TestALinkThatLosesOnlyDatagramsIsNoSlowerThanTCP(t *testing.T) {
 	small := func(d []byte, send func([]byte)) {
 		if len(d) < 1000 {

@@ -43,6 +43,8 @@ const (
 	fullLasts = 30 * time.Second
 	// No link begins to be protected within calmAfter of a late datagram on any, since the queue may be on the host's own line.
 	calmAfter = 3 * time.Second
+	// A stall shows nothing for recoveryLasts, since on a long link TCP takes that to mend what the queue has dropped.
+	recoveryLasts = 9 * time.Second
 	// But the delay may be a peer's, or feigned. So each dialled link may hold the others back for only so many milliseconds,
 	// and so may all callers between them.
 	holdMsMax, holdMsPerSecond = 9000, 50
@@ -190,13 +192,14 @@ func (c *Conn) announce(now time.Duration) {
 
 // noteLoss is told of a gap in the datagrams, or else of a stall.
 func (c *Conn) noteLoss(now time.Duration, isGap bool) {
-	if !c.isProtected(now) && now-max(c.lateAt, time.Duration(c.endpoint.lateAt.Load())) < calmAfter {
+	calm, lasts := recoveryLasts, stallLasts
+	if isGap {
+		calm, lasts = calmAfter, lossLasts
+	}
+	if !c.isProtected(now) && now-max(c.lateAt, time.Duration(c.endpoint.lateAt.Load())) < calm {
 		return // The line has just had a queue, which may have dropped the packet.
 	}
-	lasts := stallLasts
-	if c.endpoint.alarm.noteSign(now, isGap); isGap {
-		lasts = lossLasts
-	}
+	c.endpoint.alarm.noteSign(now, isGap)
 	until := time.Duration(c.losesUntil.Swap(max(c.losesUntil.Load(), int64(now+lasts))))
 	c.endpoint.noteLoss(now, c, now >= until)
 	if now >= until {
