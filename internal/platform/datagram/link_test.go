@@ -315,6 +315,7 @@ func TestReplaysAndForgeriesAreRefusedAndDrawNoAnswer(t *testing.T) {
 		a.do(func(d []byte, send func([]byte)) { mu.Lock(); seen = append(seen, d); mu.Unlock(); send(d) })
 		near, far := w.connect(a, b)
 		w.talk(near, far, 100, time.Minute)
+		time.Sleep(delay) // The last probe may come just behind the last message.
 		mu.Lock()
 		defer mu.Unlock()
 		received, sent := b.counted("received"), b.counted("sent")
