@@ -5,6 +5,10 @@
 // assumes; journal/vote-routing.md has the results.
 //
 //	go run -C experiments/aggregatorload . -hosts 1500
+//
+// With subscribers it measures a teller, for journal/tellers.md. Each slot has two statements, and only the finalization is told.
+//
+//	GOMAXPROCS=1 go run -C experiments/aggregatorload . -hosts 375 -subscribers 400
 package main
 
 import (
@@ -16,6 +20,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"runtime/pprof"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -25,6 +30,7 @@ import (
 	"github.com/larchmont-pay/larchmont/internal/consensus/aggregation"
 	"github.com/larchmont-pay/larchmont/internal/consensus/aggregation/directory"
 	"github.com/larchmont-pay/larchmont/internal/consensus/aggregation/route"
+	"github.com/larchmont-pay/larchmont/internal/consensus/custody"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/bls"
@@ -41,11 +47,12 @@ var slots = beacon.Clock{SlotMs: uint64(slot.Milliseconds())}
 func main() {
 	hosts := flag.Int("hosts", 1500, "hosts, each with one validator")
 	root := flag.String("root", "", "run the senders, towards this address")
+	subscribers := flag.Int("subscribers", 0, "make the root a teller, with so many subscribers")
 	flag.Parse()
 	if *root == "" {
-		measureRoot(*hosts)
+		measureRoot(*hosts, *subscribers)
 	} else {
-		runSenders(*hosts, *root)
+		runSenders(*hosts, *subscribers, *root)
 	}
 }
 
@@ -59,26 +66,39 @@ func must[T any](value T, err error) T {
 func secret(i int) *bls.SecretKey { return bls.KeyFromSeed([32]byte{byte(i), byte(i >> 8)}) }
 
 func newHost() *p2p.Host {
-	return must(p2p.New(p2p.Config{Layer: "load", Identity: p2p.NewIdentity(), Listen: "127.0.0.1:0", TestNetwork: true}))
+	return must(p2p.New(p2p.Config{Layer: "load", Identity: p2p.NewIdentity(), Listen: "127.0.0.1:0", PeersTarget: 2, TestNetwork: true}))
 }
 
-func measureRoot(hosts int) {
+func committeeOf(hosts int) *beacon.Committee {
 	var set beacon.Set
 	for i := range hosts {
 		set.Members = append(set.Members, beacon.Member{Key: secret(i).PublicKey(), Stake: 1})
 	}
-	committee, host := must(beacon.NewCommittee(set)), newHost()
+	return must(beacon.NewCommittee(set))
+}
+
+func measureRoot(hosts, subscribers int) {
+	policy, signer := route.DefaultPolicy(), custody.NewKeyring(beacon.ID{})
+	if subscribers > 0 {
+		policy, signer = tellerPolicy, custody.NewKeyring(beacon.ID{}, secret(tellerAmong(hosts)))
+	}
+	committee, host := committeeOf(hosts), newHost()
+	if path := os.Getenv("CPU_PROFILE"); path != "" {
+		time.AfterFunc(8*slot, func() { must(0, pprof.StartCPUProfile(must(os.Create(path)))) })
+		defer pprof.StopCPUProfile()
+	}
 	var certificates atomic.Int64
 	collector := must(aggregation.New(aggregation.Config{
-		Host: host, Checker: beacon.NewChecker(beacon.ID{}), Slots: slots, FS: vfs.NewMem(),
+		Host: host, Checker: beacon.NewChecker(beacon.ID{}), Slots: slots, FS: vfs.NewMem(), Policy: policy, Signer: signer,
 		OnAggregate: func(beacon.CheckedVote) { certificates.Add(1) },
 	}))
 	collector.SetPosition(beacon.Position{}, committee, noSalts)
 	go host.Run(context.Background())      //nolint:errcheck // It ends with the process.
 	go collector.Run(context.Background()) //nolint:errcheck // Likewise.
 
-	senders := exec.Command(must(os.Executable()), "-hosts", fmt.Sprint(hosts), "-root", host.Address())
-	senders.Stderr = os.Stderr
+	senders := exec.Command(must(os.Executable()), "-hosts", fmt.Sprint(hosts), "-subscribers", fmt.Sprint(subscribers), "-root", host.Address())
+	senders.Env = append(os.Environ(), "GOMAXPROCS=")
+	senders.Stdout, senders.Stderr = os.Stdout, os.Stderr
 	must(0, senders.Start())
 	defer senders.Process.Kill() //nolint:errcheck // It may have ended.
 
@@ -106,11 +126,19 @@ func processorTime() time.Duration {
 }
 
 // runSenders has each host notarize and finalize once a slot, staying in round 0 so that it need not listen.
-func runSenders(hosts int, rootAddress string) {
+func runSenders(hosts, subscribers int, rootAddress string) {
 	ignore := func(p2p.PeerID, []byte) error { return nil }
+	teller, name, purpose := -1, "votes/1", route.ForFinal
+	if subscribers > 0 {
+		teller, name, purpose = tellerAmong(hosts), "tellers/1", route.ForTeller
+		go subscribe(subscribers, rootAddress)
+	}
 	for i := range hosts {
+		if i == teller {
+			continue
+		}
 		host, key := newHost(), secret(i)
-		votes := host.Stream(p2p.StreamConfig{Name: "votes/1", MessageBytesMax: 4096, Handle: ignore})
+		votes := host.Stream(p2p.StreamConfig{Name: name, MessageBytesMax: 4096, Handle: ignore})
 		news := host.Stream(p2p.StreamConfig{Name: "host-news/2", MessageBytesMax: 4096, Handle: ignore})
 		root := must(host.Learn(rootAddress)) // The host is never run, so it looks for no other peers.
 		claim := directory.Claim{Peer: []byte(host.ID()), Keys: []bls.PublicKey{key.PublicKey()}}
@@ -118,12 +146,12 @@ func runSenders(hosts int, rootAddress string) {
 		news.Send(root, wire.MustMarshal(&struct {
 			Records []directory.Record `ssz-max:"1"`
 		}{[]directory.Record{directory.Sign(beacon.ID{}, claim, key.Sign(signed[:]), host.Sign)}}))
-		go vote(key, beacon.NewBitmap(hosts, i), func(message []byte) { votes.Send(root, message) })
+		go vote(purpose, key, beacon.NewBitmap(hosts, i), func(message []byte) { votes.Send(root, message) })
 	}
 	select {}
 }
 
-func vote(key *bls.SecretKey, signers beacon.Bitmap, send func([]byte)) {
+func vote(purpose route.Purpose, key *bls.SecretKey, signers beacon.Bitmap, send func([]byte)) {
 	for {
 		start := time.Now().Truncate(slot).Add(slot)
 		for i, kind := range []beacon.Kind{beacon.Notarize, beacon.Finalize} {
@@ -131,7 +159,7 @@ func vote(key *bls.SecretKey, signers beacon.Bitmap, send func([]byte)) {
 			statement := beacon.Statement{Kind: kind, Slot: slots.SlotAt(uint64(start.UnixMilli())), Block: wire.Hash{1}}
 			root := statement.Root(beacon.ID{})
 			share := beacon.Vote{Statement: statement, Signers: signers, Signature: key.Sign(root[:])}
-			send(wire.MustMarshal(&route.Message{Purpose: route.ForFinal, Votes: []beacon.Vote{share}}))
+			send(wire.MustMarshal(&route.Message{Purpose: purpose, Votes: []beacon.Vote{share}}))
 		}
 	}
 }
