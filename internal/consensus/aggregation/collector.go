@@ -82,8 +82,9 @@ type Status struct {
 	// Aggregators holds one validator's key for each host that this node's votes go to.
 	Aggregators []bls.PublicKey
 	// BlockTargets are the hosts that count on this node, as their group's aggregator, for new blocks.
-	BlockTargets []p2p.PeerID
-	Hubs         Hubs
+	// GroupVoters are all of that group, whom it sends its part of their parity.
+	BlockTargets, GroupVoters []p2p.PeerID
+	Hubs                      Hubs
 	// Certificates is how many the node has taken in, and Shortcuts how many of those it added up from tellers' sums.
 	Certificates, Shortcuts uint64
 	// StalledVotes is from [route.Router.StalledVotes]. The caller must not change it.
@@ -99,6 +100,7 @@ type Collector struct {
 	votes   *p2p.Stream
 	tellers *p2p.Stream
 	hubs    *p2p.Stream
+	mates   *p2p.Stream
 	records *records
 
 	standing atomic.Pointer[standing]
@@ -150,6 +152,7 @@ func New(config Config) (*Collector, error) {
 	c.records = newRecords(c)
 	c.votes, c.tellers = c.newStream("votes/1"), c.newStream("tellers/1")
 	c.hubs = config.Host.Stream(p2p.StreamConfig{Name: hubStream, MessageBytesMax: addressBytesMax, PerSecond: 2, Burst: 24, Handle: c.receiveHub})
+	c.mates = config.Host.Stream(p2p.StreamConfig{Name: matesStream, MessageBytesMax: matesBytesMax, PerSecond: 2, Burst: 24, Handle: c.receiveMates})
 	return c, nil
 }
 
