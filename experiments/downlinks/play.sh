@@ -6,6 +6,7 @@
 #
 # The programs are built to scale: two groups in place of 16, and a quarter of the peers, so that 40 nodes
 # have two levels of aggregators, and gossip takes nearly as many hops as among thousands.
+# With ROWS=0 the build has no tellers (journal/tellers.md).
 set -euo pipefail
 out=$(realpath -m "$1")
 cd "$(dirname "$0")/../.."
@@ -20,7 +21,7 @@ if [ "$2" = build ]; then
   for downlinks in true false; do
     edited=()
     edit internal/consensus/aggregation/route/roster.go 's/groupCount = 16/groupCount = 2/'
-    edit internal/consensus/aggregation/route/router.go "s/HostsMax: [0-9]*/HostsMax: 0/g; s/Downlinks: true/Downlinks: $downlinks/"
+    edit internal/consensus/aggregation/route/router.go "s/HostsMax: [0-9]*/HostsMax: 0/g; s/Downlinks: true/Downlinks: $downlinks/; s/Rows: 4/Rows: ${ROWS:-4}/"
     edit internal/platform/home/settings.go 's/PeersDefault = 16/PeersDefault = 4/'
     edit internal/execution/txgossip/plumtree/link.go 's/SourcesAllMax = 64, 16/SourcesAllMax = 4, 1/'
     edit internal/execution/txgossip/plumtree/router.go 's/LowHopPercent: 8/LowHopPercent: 40/'
