@@ -31,6 +31,8 @@ const (
 	// A link whose datagrams have been behind its writes for behindMax, and which TCP outruns, rests on TCP alone.
 	behindMax = 2 * time.Second
 	restLasts = 3 * time.Second
+	// clogsAfter is about a round trip of a long link, which is how long a burst may wait for the window of a sound one.
+	clogsAfter = time.Second
 )
 
 // sender is a [Conn]'s outgoing half. Its offsets count from the stream's first byte.
@@ -55,9 +57,15 @@ type sender struct {
 	codedAt     uint64 // Datagrams have taken all before it.
 	encoder     encoder
 	flights     []flight
+	repeatedTo  uint64        // The end of the last gap that was repeated,
+	repeatedAt  time.Duration // and when that left.
 	share       *rate.Limiter
 	behindSince time.Duration // Zero unless datagrams are behind.
 	restsUntil  time.Duration
+
+	mark     uint64 // What had been written at markedAt.
+	markedAt time.Duration
+	clogged  bool
 }
 
 // A chunk is a write, or several small ones.
@@ -127,6 +135,27 @@ func (c *Conn) Rest() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.restsUntil = max(c.restsUntil, c.endpoint.now()+restLasts)
+}
+
+// IsClogged reports whether a backlog waits for a carrier or for TCP's window, and some of it has for clogsAfter. The kernel
+// takes megabytes, and gives none back, so a sender of what goes stale should stop. The answer is up to clogsAfter old.
+func (c *Conn) IsClogged() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if now := c.endpoint.now(); now-c.markedAt >= clogsAfter {
+		lags := func(left uint64) bool { return left < c.mark && c.written-left >= backlogBytesMax }
+		c.clogged = lags(max(c.acked, c.codedAt)) && lags(c.leftByTCP())
+		c.mark, c.markedAt = c.written, now
+	}
+	return c.clogged
+}
+
+// leftByTCP is about how much of the stream the kernel has sent.
+func (c *Conn) leftByTCP() uint64 {
+	if c.link.Kernel == nil {
+		return c.tcpAt
+	}
+	return c.tcpAt - min(c.tcpAt, uint64(c.link.Kernel.Unsent()))
 }
 
 func (c *Conn) tcpFrom() uint64 { return max(c.tcpAt, c.acked) }
@@ -250,13 +279,16 @@ func (c *Conn) checkTimeout(now time.Duration) {
 	if len(c.flights) == 0 || now-c.flights[0].sentAt <= c.path.timeout() {
 		return
 	}
+	// As in NewReno (RFC 6582), a gap that the last repeat has laid bare waits for no timeout of its own.
+	if isNext := c.acked >= c.repeatedTo && c.gapEnd > c.acked; !isNext && now-c.repeatedAt <= c.path.timeout() {
+		return
+	}
 	c.endpoint.count.timeouts.Inc()
+	c.repeatedTo = min(max(c.gapEnd, c.flights[0].end), c.codedAt)
 	if c.path.doubt(now); c.isProtected(now) {
-		c.codeRange(now, max(c.acked, c.keptFrom()), min(max(c.gapEnd, c.flights[0].end), c.codedAt))
+		c.codeRange(now, max(c.acked, c.keptFrom()), c.repeatedTo)
 	}
-	for i := range c.flights {
-		c.flights[i].sentAt = now + c.endpoint.queueDelay()
-	}
+	c.repeatedAt = now + c.endpoint.queueDelay()
 }
 
 // writeRecords is the only writer of TCP, so that a full socket does not hold up datagrams. It closes the socket.
