@@ -109,7 +109,7 @@ func (l *loop) tick() {
 		Width: l.router.Width(), Aggregators: l.router.OnDuty(), Hubs: l.tendHubs(), StalledVotes: l.router.StalledVotes(),
 		Certificates: l.certificates, Shortcuts: l.shortcuts,
 	}
-	l.config.Host.SpareCopies(peerIDs(l.router.OnlyForSums()))
+	l.config.Host.Dedicate(peerIDs(l.router.OnlyForSums()))
 	status.BlockTargets, status.GroupVoters = peerIDs(l.router.BlockTargets()), peerIDs(l.router.GroupVoters())
 	status.Online, status.OnlineStake = l.router.Online()
 	if last := l.status.Swap(&status); status.Width > last.Width {

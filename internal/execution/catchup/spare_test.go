@@ -44,7 +44,7 @@ func restore(t *testing.T, network *chaintest.Network, blocks []*ledger.Block, d
 	return e.run(e.host.Run, e.peers.Run, e.syncer.Run, node.Run)
 }
 
-func TestAnEngineThatWasPutBackCatchesUpFromItsOwnSpareCopies(t *testing.T) {
+func TestAnEngineThatWasPutBackCatchesUpFromItsOwnDedicate(t *testing.T) {
 	for name, c := range map[string]struct {
 		kept   int
 		config Config
@@ -67,7 +67,7 @@ func TestAnEngineThatWasPutBackCatchesUpFromItsOwnSpareCopies(t *testing.T) {
 	}
 }
 
-func TestAnEngineWithNoSpareCopiesCatchesUpFromThoseOfAPeerThatIsBehindItself(t *testing.T) {
+func TestAnEngineWithNoDedicateCatchesUpFromThoseOfAPeerThatIsBehindItself(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		network := chaintest.NewNetwork(t)
 		blocks, disk := lostHistory(network, 300)
@@ -77,7 +77,7 @@ func TestAnEngineWithNoSpareCopiesCatchesUpFromThoseOfAPeerThatIsBehindItself(t 
 	})
 }
 
-func TestTwoEnginesMakeUpForEachOthersDamagedSpareCopies(t *testing.T) {
+func TestTwoEnginesMakeUpForEachOthersDamagedDedicate(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		network := chaintest.NewNetwork(t)
 		blocks, disk := lostHistory(network, 600)
@@ -97,7 +97,7 @@ func TestTwoEnginesMakeUpForEachOthersDamagedSpareCopies(t *testing.T) {
 	})
 }
 
-func TestKnownIssueEnginesWhoseSpareCopiesHaveInterleavedHolesDoNotCatchUp(t *testing.T) {
+func TestKnownIssueEnginesWhoseDedicateHaveInterleavedHolesDoNotCatchUp(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		network := chaintest.NewNetwork(t)
 		blocks, _ := lostHistory(network, 100)

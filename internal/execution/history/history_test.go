@@ -169,7 +169,7 @@ func TestAnArchiveRebuildsBackToGenesisAndBansThoseWhoSendOtherBlocks(t *testing
 	})
 }
 
-func TestAnArchiveThatHasLostItsStoreRebuildsFromItsOwnSpareCopies(t *testing.T) {
+func TestAnArchiveThatHasLostItsStoreRebuildsFromItsOwnDedicate(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		source, blocks := newArchive(t, 400)
 		spare := sparecopy.Open(vfs.NewMem(), "spare", source.ChainID(), nil)

@@ -10,18 +10,19 @@ import (
 
 // An audience is the hosts to which gossipsub has a stream open. It has at most one to each.
 type audience struct {
-	streams sync.Map
-	spared  atomic.Pointer[[]PeerID] // Sorted.
+	streams   sync.Map
+	dedicated atomic.Pointer[[]PeerID] // Sorted.
 }
 
-// SpareCopies names the transient hosts that have no use for this host's gossip. An author sends to every other connection.
-func (h *Host) SpareCopies(ids []PeerID) {
-	h.audience.spared.Store(new(slices.Sorted(slices.Values(ids))))
+// Dedicate names the transient hosts whose connections serve one purpose of the caller's, who bounds their number.
+// They get no copies of this host's gossip, and are not closed for being idle.
+func (h *Host) Dedicate(ids []PeerID) {
+	h.audience.dedicated.Store(new(slices.Sorted(slices.Values(ids))))
 }
 
-func (a *audience) spares(id PeerID) (found bool) {
-	if spared := a.spared.Load(); spared != nil {
-		_, found = slices.BinarySearch(*spared, id)
+func (a *audience) dedicates(id PeerID) (found bool) {
+	if dedicated := a.dedicated.Load(); dedicated != nil {
+		_, found = slices.BinarySearch(*dedicated, id)
 	}
 	return found
 }

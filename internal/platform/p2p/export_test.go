@@ -56,3 +56,6 @@ func (h *Host) ResetGossipTo(id PeerID) {
 		_ = stream.(*audienceStream).Reset()
 	}
 }
+
+// CloseIdleTransients does what a running host does every few seconds.
+func (h *Host) CloseIdleTransients() { (&manager{Host: h}).closeIdleTransients() }

@@ -242,7 +242,7 @@ func (m *manager) closeIdleTransients() {
 	m.mu.Lock()
 	for _, conn := range conns {
 		id := conn.RemotePeer()
-		if e := m.table.entries[id]; m.protected[id] == 0 && (e == nil || e.standing == stranger) {
+		if e := m.table.entries[id]; m.protected[id] == 0 && !m.audience.dedicates(id) && (e == nil || e.standing == stranger) {
 			transients = append(transients, transient{conn, latest(m.usedAt[id], conn.Stat().Opened)})
 		}
 	}

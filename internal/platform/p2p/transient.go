@@ -92,14 +92,14 @@ type gossipStream struct {
 
 func (s *gossipStream) isUninvited() bool { return !s.host.owner.Heeds(s.Conn().RemotePeer()) }
 
-func (s *gossipStream) isSpared() bool {
+func (s *gossipStream) isDedicated() bool {
 	id := s.Conn().RemotePeer()
-	return s.host.owner.audience.spares(id) && !s.host.owner.isPeer(id)
+	return s.host.owner.audience.dedicates(id) && !s.host.owner.isPeer(id)
 }
 
 // Write is given one whole packet at a time.
 func (s *gossipStream) Write(packet []byte) (int, error) {
-	if len(packet) > unpacedBytesMax && (s.isSpared() || s.isUninvited() && !s.affordsCopy(len(packet))) {
+	if len(packet) > unpacedBytesMax && (s.isDedicated() || s.isUninvited() && !s.affordsCopy(len(packet))) {
 		return len(packet), nil
 	}
 	return s.Stream.Write(packet)

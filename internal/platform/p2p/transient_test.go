@@ -58,9 +58,9 @@ func TestTransientHostsCannotDrawManyCopiesOfACompactBlock(t *testing.T) {
 	}
 }
 
-func TestASparedHostIsSentNoCopiesThoughWeChoseIt(t *testing.T) {
+func TestADedicatedHostIsSentNoCopiesThoughWeChoseIt(t *testing.T) {
 	h, line := &Host{life: t.Context(), table: newTable("self", 2), protected: map[PeerID]int{"far": 1}}, new(pipe)
-	h.SpareCopies([]PeerID{"other", "far"})
+	h.Dedicate([]PeerID{"other", "far"})
 	stream := &gossipStream{Stream: line, host: newGossipHost(h)}
 	_, _ = stream.Write(make([]byte, 6<<10))
 	if _, _ = stream.Write(make([]byte, 100)); line.bytes.Len() != 100 {
