@@ -44,7 +44,7 @@ func restore(t *testing.T, network *chaintest.Network, blocks []*ledger.Block, d
 	return e.run(e.host.Run, e.peers.Run, e.syncer.Run, node.Run)
 }
 
-func TestAnEngineThatWasPutBackCatchesUpFromItsOwnDedicate(t *testing.T) {
+func TestAnEngineThatWasPutBackCatchesUpFromItsOwnSpareCopies(t *testing.T) {
 	for name, c := range map[string]struct {
 		kept   int
 		config Config
@@ -67,7 +67,7 @@ func TestAnEngineThatWasPutBackCatchesUpFromItsOwnDedicate(t *testing.T) {
 	}
 }
 
-func TestAnEngineWithNoDedicateCatchesUpFromThoseOfAPeerThatIsBehindItself(t *testing.T) {
+func TestAnEngineWithNoSpareCopiesCatchesUpFromThoseOfAPeerThatIsBehindItself(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		network := chaintest.NewNetwork(t)
 		blocks, disk := lostHistory(network, 300)
@@ -77,7 +77,7 @@ func TestAnEngineWithNoDedicateCatchesUpFromThoseOfAPeerThatIsBehindItself(t *te
 	})
 }
 
-func TestTwoEnginesMakeUpForEachOthersDamagedDedicate(t *testing.T) {
+func TestTwoEnginesMakeUpForEachOthersDamagedSpareCopies(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		network := chaintest.NewNetwork(t)
 		blocks, disk := lostHistory(network, 600)
@@ -97,7 +97,7 @@ func TestTwoEnginesMakeUpForEachOthersDamagedDedicate(t *testing.T) {
 	})
 }
 
-func TestKnownIssueEnginesWhoseDedicateHaveInterleavedHolesDoNotCatchUp(t *testing.T) {
+func TestKnownIssueEnginesWhoseSpareCopiesHaveInterleavedHolesDoNotCatchUp(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		network := chaintest.NewNetwork(t)
 		blocks, _ := lostHistory(network, 100)

@@ -144,7 +144,7 @@ func TestABuiltPayloadIsBlindedAndCanBeReadCompact(t *testing.T) {
 }
 
 // The store may have been put back because of the very release that let the payload pass.
-func TestABlindedPayloadIsFoundAmongTheDedicateAndItsSignaturesAreCheckedAgain(t *testing.T) {
+func TestABlindedPayloadIsFoundAmongTheSpareCopiesAndItsSignaturesAreCheckedAgain(t *testing.T) {
 	s, disk := newScene(t), vfs.NewMem()
 	payload := s.largePayload()
 	forged := chaintest.Altered(payload, func(b *ledger.Block) {

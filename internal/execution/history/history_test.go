@@ -169,7 +169,7 @@ func TestAnArchiveRebuildsBackToGenesisAndBansThoseWhoSendOtherBlocks(t *testing
 	})
 }
 
-func TestAnArchiveThatHasLostItsStoreRebuildsFromItsOwnDedicate(t *testing.T) {
+func TestAnArchiveThatHasLostItsStoreRebuildsFromItsOwnSpareCopies(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		source, blocks := newArchive(t, 400)
 		spare := sparecopy.Open(vfs.NewMem(), "spare", source.ChainID(), nil)

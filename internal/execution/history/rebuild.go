@@ -55,7 +55,7 @@ func (e *Exchange) Rebuild(ctx context.Context) {
 
 // round gives each of some hosts a stint. It returns the hosts that gave blocks and are not peers.
 func (e *Exchange) round(ctx context.Context, height uint64, strangers []p2p.PeerID) (helpful []p2p.PeerID) {
-	e.takeDedicate(ctx)
+	e.takeSpareCopies(ctx)
 	claimants := e.peersWhere(func(p *peers.Peer) bool { return p.HistoryFrom <= height && height <= p.Head.Height })
 	for _, id := range firstOf(claimants, peersPerRound) {
 		e.fetchFrom(ctx, id)
@@ -73,8 +73,8 @@ func (e *Exchange) round(ctx context.Context, height uint64, strangers []p2p.Pee
 	return firstOf(shuffled(helpful), strangersPerRound)
 }
 
-// takeDedicate needs no other host, and is all that an archive which has lost its store may have.
-func (e *Exchange) takeDedicate(ctx context.Context) {
+// takeSpareCopies needs no other host, and is all that an archive which has lost its store may have.
+func (e *Exchange) takeSpareCopies(ctx context.Context) {
 	for wanted, lacks := e.Chain.OlderBlock(); lacks && ctx.Err() == nil; wanted, lacks = e.Chain.OlderBlock() {
 		storing := time.Now()
 		var blocks []*ledger.Block
