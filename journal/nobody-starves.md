@@ -57,7 +57,8 @@ At 30 s the retries of a 25 s overload would crowd new payments from 5 s after i
 ## The backlog with memos: traced, and not mended
 
 [outage-with-memos](../experiments/starve/outage-with-memos.toml) has half of the stake off for 50 s, on six nodes with links of 315 to 790 ms. On four shared cores it cleared in about 100 s, at 3,000 a second, with 40,000 to 55,000 calls a second.
-With merchants that were patched to ask half as often or less, the cores had time to spare. It then took 120 s and **broke `live`,** so the calls are not the cause.
+At `56a29c6d`, with all the changes above and builds on the same cores, it took as long, and **`live` broke** for 103 transfers.
+With merchants that were patched to ask half as often or less, the cores had time to spare. It then took 120 s and **broke `live`,** partly since they asked so seldom. Blocks carried no more, so the calls are not the whole cause.
 
 A memo takes two places, so a mempool holds 100,000 of the 250,000. The nodes that stayed up are full of the first. The returners fill with what clients send again, and each side refuses the other's.
 So each block is missing at nodes that the quorum needs. They ask all peers for equal shares, most of which lack them, and ask the holders only a round trip later. That takes 2.5 to 3.5 s for 4,000 transfers or 16,000.
@@ -67,7 +68,7 @@ These are single runs. The virtual ones had 120,000 transfers and an outage of 2
 
 | | Virtual: thousands carried in the first 20 s; gone after, s | Real, on full cores: thousands in 40 s |
 |---|---|---|
-| As it is | 34; 30 | About 60 |
+| As it is | 34; 30 | About 55 |
 | Wide windows | 23; 36 | 60 |
 | Those, and answers unpaced | 28; 33 | |
 | [The room allows for a round trip](../experiments/starve/asking.patch) after a stall | 31; 31 | 67 |

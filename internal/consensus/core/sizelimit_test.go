@@ -1,10 +1,12 @@
 package core
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/larchmont-pay/larchmont/internal/consensus/pacemaker"
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/protocol/beacon"
 	"github.com/larchmont-pay/larchmont/protocol/ledger"
 )
@@ -187,4 +189,36 @@ func TestABlockThatWasMadeDuringASlowRoundVouchesForNoLargerOne(t *testing.T) {
 	child := b.opener(slow, slow.Header.Slot+1, loaded(ledger.TransfersMax, true))
 	b.finalizeIn(child, b.core.turn+1)
 	b.wantRoom(beacon.FirstRank, 8192)
+}
+
+// A trip of votes takes 750 ms, and a round 4 s whatever its block holds.
+func TestKnownIssueAfterAStallBlocksShrinkThoughTheirRoundsGetNoShorter(t *testing.T) {
+	const tripTurns, roundTurns = 3, 16
+	b, head := handedOff(t)
+	b.at(head.Header.Slot + 2*pacemaker.StallSlots)
+	play := func(transfers uint32, full bool, turns beacon.Turn) {
+		head = b.opener(head, b.core.slot+1, loaded(transfers, full))
+		b.atTurn(head.Header.Turn())
+		b.offer(head, Gossiped)
+		b.judge(head, ledger.Valid)
+		b.atTurn(head.Header.Turn() + turns)
+		b.vote(signed(notarize(head), 0, 1, 2, 3, 4, 5))
+		b.atTurn(head.Header.Turn() + turns + tripTurns)
+		b.vote(certificate(finalize(head)))
+	}
+	for range 3 {
+		play(pacemaker.WholeTransfersMax, true, 2*tripTurns)
+	}
+	room := func() uint32 {
+		return b.core.sizeLimit(beacon.Duty{Slot: b.core.slot, Position: b.core.head.header.Position.NextRound(), Rank: beacon.FirstRank})
+	}
+	first := room()
+	for range 6 {
+		play(room(), true, roundTurns)
+	}
+	var symptom error
+	if room() < first {
+		symptom = fmt.Errorf("the room fell from %d to %d", first, room())
+	}
+	knownissue.Shows(t, symptom)
 }
