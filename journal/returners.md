@@ -223,3 +223,65 @@ So the refusals are nearly gone, and a returner gains a tenth at most.
 
 The script's time limit interrupted three of those thirty rehearsals, two before and one after. Two of them printed `final BROKEN` tens of thousands of times, with `conserved` checked 0 times.
 Their records were not kept. Interrupting a healthy `three-nodes` in its drain prints the same, since no chain is read and every answer then lacks its block. The lab should call such a run void without judging it.
+
+## The slowest of 400 was a whole node
+
+In `switch-day-400` at `fde65e69` the slowest returner took 56 s. We had assumed that it was one of the engines that miss the mining, but those all served within 10 to 20 s.
+The four slowest, at 34, 34, 37 and 56 s, were of the fifth of the stake that returns after a minute, and all on one machine. The next took 21 s. That machine lost about a third of its time to its host from then on, and had under 5% idle.
+
+| Stage, s from the return | On four healthy machines | On that one | What it waited for |
+|---|---|---|---|
+| The engine answers | 2 to 5 | 4 to 8 | Opening 2 GB, which is 0.5 s of processor time |
+| Nine blocks have come | 6 to 12 | Not kept | Four round trips to connect, one for a status, and four of slow start for a block of 130 KB |
+| All 67 have come | 9 to 14 | About 26 | **Importing them one by one,** at up to 0.4 s each |
+| It serves | 11 to 17 | 34 to 56 | The engine. Then a block that is executed within 4 s, where all of that machine's nodes took 1.2 s to fill one, and the slowest 2.4 |
+
+Each block of the peak is a range of its own. Each so had its own finalization and reveal to check, its own sync, and its own turns through four goroutines, each of which waits for a processor on such a machine.
+
+**The method.** Fourteen real nodes ran on three shared Xeon cores with IFMA, on a machine with a load of 30 to 50. [starve.py](../experiments/returners/starve.py) moved the four returners to a fourth core, beside busy loops.
+Two of the four ran `196f6690` and two these changes, with a few other commits, in the same run. They share that core, so what one saves the others gain, which hides part of any difference.
+
+| Change | What it gains by itself |
+|---|---|
+| **Ranges that have arrived are one import** | In virtual time, at 30 ms a signature, 60 blocks take 124 signatures and 1.2 s, where they took 184 and 5.3 s |
+| **New streams have a window of a second of the line,** once the fetcher has measured it | `return-under-load` serves 19 s after its engine's start, against 30. With windows that are always wide it was 20. One run each, and the quicker two had the last two changes below as well |
+| A piece goes to a slower peer while the quickest is full | The same went from about 33 s to 30, in one run each, which may be noise. With wide windows all three peers are kept busy |
+| An answer of headers earns no peer all the first legs | In one trace the first peer had got eight legs, and the second run of blocks waited 2.8 s for them. Not timed by itself |
+| Runs of up to 65,536 transfers, and a window of two runs, under a finalized block | A starved engine had used 3.3 s of processor time when it served, against 3.7, and 16 MB more memory. It served no sooner. The lab has only 4,000 payers, and with more the gain is less |
+
+| Seconds from the return; two nodes each | `196f6690` | With all five |
+|---|---|---|
+| [Whole nodes](../experiments/returners/whole-nodes.toml), three loops: the consensus process has the gap's blocks | 16, 17 | 11, 13 |
+| They serve | 20, 21 | 19, 20 |
+| With six loops they serve | 28, 28 | 28, 28 |
+| An engine that missed 165,000 mined transfers, three loops; one node each | 24 | 24 |
+| The same on the old rules, until it has the chain | 27 | 27 |
+| With no loops: upgraded; on the old rules | 12; 13 | 11; 11 |
+
+**So the consensus process is no longer the slow part, but a starved node serves hardly sooner.** Its engine is then the limit, and what that does is in proportion to the transfers.
+
+**What stands in the way.** A returning engine needs 3.3 s of processor time for 160,000 transfers, and one on the old rules 4.2. A whole node that missed 70,000 needs 2.7 and 1.6 s for its two processes.
+The profile is flat: proving and hashing accounts 25%, opening the store 10%, indexes and the commit 8%, encoding bodies three times 6%, and nothing else over 5%. So 30 s takes a seventh of such a core, and no change that we found alters that by over a tenth.
+At 1,000 transfers a second a node needs about 0.1 core merely to keep up, so on a machine that cannot give its running nodes that, no returner is safe.
+
+**Not done.**
+
+- *A legacy node that takes transfers before it has caught up* would end its refusals on any machine. But a node cannot tell an old disk from a good one, and one with an old disk must catch up before it answers.
+- *Windows for single streams.* Yamux has one setting for a connection, and reads it with no lock. So a connection's reader changes it, and all new streams are wide for five seconds.
+- *One source for the payloads.* The engine and the consensus process still both bring those that follow the handoff. That wasted 0.3 to 0.7 s of a starved engine's 24.
+- *Asking a peer as soon as its status has come.* The fetcher notices at its next tick, which is a quarter of a second later on average.
+
+## The silence in `real-faults`
+
+Its longest time with no receipt rose from 7.4 to 12.4 and 20.9 s. Six machines of sixteen lose power, and are started 8 s later. A silence of 7.4 s is shorter than that, so in that run they cannot have held a third of the stake.
+We [played a loss of 38% for 8 s](../experiments/returners/third-loses-power.toml) twice in virtual time, on round trips of 0.6 to 1.6 s, where a start costs nothing. The longest silence was 15.6 s, and finality came at most 9.0 s after the start.
+
+| Seconds from the start | What happens | Could it be shorter? |
+|---|---|---|
+| 0 to 2.3 or 3.0 | Four round trips to the first peer | By one, with a transport that does not wait to agree on Noise |
+| To 3.8 | The survey | No: a node signs nothing until it has caught up |
+| To 5.0 | Here votes for a fresh slot make a certificate | Hardly: the first fresh slot begins 2 to 4 s after the start |
+| To 9.0 at most | Three rounds, since a node may have voted in the first two and forgotten it | No: that is rule 12, "Starting" |
+
+On real machines the lab and then four engines of 2 GB must first start on two cores. [A blackout](return-of-the-quorum.md#two-stalls-that-came-by-chance) takes 10.4 to 12.3 s from the start with that, and 8 s more makes 18 to 20.
+So 20.9 s is the outage and the usual return, and no new fault. The logs of that run were not kept, so this is a reproduction and not its trace. We changed nothing.

@@ -17,21 +17,25 @@ import (
 type starved struct {
 	beacon.Scheme
 
+	// polled is what every status shows. How often that is checked depends on how long the run takes, so it is not counted.
+	polled wire.Hash
 	checks atomic.Int32
 }
 
-func (s *starved) check() {
-	s.checks.Add(1)
+func (s *starved) check(root wire.Hash) {
+	if root != s.polled {
+		s.checks.Add(1)
+	}
 	time.Sleep(30 * time.Millisecond)
 }
 
 func (s *starved) SignedBy(key bls.PublicKey, root wire.Hash, signature bls.Signature) bool {
-	s.check()
+	s.check(root)
 	return s.Scheme.SignedBy(key, root, signature)
 }
 
 func (s *starved) SignedByAll(committee *beacon.Committee, signers beacon.Bitmap, root wire.Hash, signature bls.Signature) bool {
-	s.check()
+	s.check(root)
 	return s.Scheme.SignedByAll(committee, signers, root, signature)
 }
 
@@ -51,12 +55,13 @@ func TestRangesThatWaitForAStarvedNodeShareOneFinalization(t *testing.T) {
 		for range 8 {
 			w.serve(&server{Chain: chain})
 		}
-		scheme := &starved{Scheme: w.Core.Checker.Scheme}
+		newest := chain.Status().Finalized.Proof.Finalization.Statement
+		scheme := &starved{Scheme: w.Core.Checker.Scheme, polled: newest.Root(w.Core.Checker.BeaconID)}
 		w.Core.Checker.Scheme = scheme
 		w.awaitLevel(w.join(consensustest.NewStore(t), nil), chain)
 		// The proposer's signature and the notarization are stored with a block, and no hash covers them.
-		if checks := scheme.checks.Load(); checks > 3*blocks {
-			t.Errorf("it checked %d signatures for %d blocks, want under three for each", checks, blocks)
+		if checks := scheme.checks.Load(); checks > blocks*9/4 {
+			t.Errorf("it checked %d signatures for %d blocks, want little over two for each", checks, blocks)
 		}
 	})
 }
