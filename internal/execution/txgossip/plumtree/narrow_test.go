@@ -48,6 +48,19 @@ func TestARouterThatIsBehindPushesOnlyWhatIsPulled(t *testing.T) {
 	}
 }
 
+func TestARouterThatHasCaughtUpPushesOnlyWhereItIsAskedTo(t *testing.T) {
+	b := newBench("source", "asking", "served")
+	b.SetBehind(true)
+	b.push("source", b.transfer())
+	b.pass(4 * BeatMs)
+	b.SetBehind(false)
+	b.Receive(b.nowMs, "asking", &Message{Routes: []Route{{far, false}}})
+	b.push("source", b.transfer())
+	if b.pass(4 * BeatMs); len(b.to("asking").Pushes) != 1 || len(b.to("served").Pushes) != 0 || len(b.to("served").Announced) != 2 {
+		t.Errorf("its peers were sent %v and %v", b.to("asking"), b.to("served"))
+	}
+}
+
 func TestTheCallersOfASubnetDrawOneCopyBetweenThemWhetherPushedOrPulled(t *testing.T) {
 	const subnets, transfers = 4, 3000
 	b, callers := newBench("source", "honest"), names(4*subnets)
@@ -135,7 +148,12 @@ func TestARouterThatReturnsHasOnlyTwoOfItsNewLinksPushTheOriginsThatItKnows(t *t
 
 func TestAReturnLastsUntilTheNodeHasSettledAtTheHeadOrForHalfAMinute(t *testing.T) {
 	for name, goAway := range map[string]func(*bench){
-		"alone":      func(b *bench) { b.Leave("only"); b.Join("only", "", 0, true, false) },
+		"alone": func(b *bench) { b.Leave("only"); b.Join("only", "", 0, true, false) },
+		"stopped": func(b *bench) {
+			b.pace.busy = true
+			b.Receive(0, "only", &Message{})
+			b.Receive(awayMs, "only", &Message{})
+		},
 		"far behind": func(b *bench) { b.SetFarBehind(true); b.IsReturning(0, false); b.SetFarBehind(false) },
 	} {
 		quick, slow := newBench("only"), newBench("only")
