@@ -57,5 +57,7 @@ The engine also checks the signatures of the repaired transfers, which its mempo
 
 ## What is left
 
+[Parity now comes in parts](carrying-down.md), which ends the second half of the first item, and the limit of 2,688.
+
 - On lines of 20 Mbit/s a proposer needs 270 ms to send 48 copies, so parity comes too late to help much. On a new connection with packets of 1,500 bytes, block and parity together exceed TCP's first window. Neither is measured.
 - Blocks of over 2,688 transfers have none, and nor do nodes without validators, which need the block only when it is final.

@@ -49,7 +49,8 @@ func (r *Gossip) tendHubs(hubs engineapi.Hubs, last *subscription) []p2p.PeerID 
 	r.router.SetHubs(connected...)
 	r.router.ServeAsHub(hubs.IsHub && !needless)
 	for _, id := range r.router.Users() {
-		if !host.Connected(p2p.PeerID(id)) { // Or each message would have it dialled.
+		// Each message would have a lost user dialled. And if it is this hub's line that is full, it should shed its users first.
+		if user := p2p.PeerID(id); !host.Connected(user) || host.IsClogged(user) {
 			r.router.Unsubscribe(id)
 		}
 	}
