@@ -87,3 +87,12 @@ Nothing is carried under 300 transfers a second, under a backlog, or in a networ
 - Hosts and aggregators of b180da5f speak only the old stream, so they and their share of ours go without parity until they upgrade.
   [Keeping one message](../experiments/carryingdown/whole-parity.patch), and only extending it, had none of that price, and the round trip.
 - A compact block of over 2,000 transfers exceeds the first window by itself, and a part does not fit beside one of over 1,250.
+
+## The ordinary day gains nothing
+
+It has 15 hosts, and so no hubs. In virtual time, where processors are free, its p50 and p99 are 2.69 and 3.29 s, and were 2.69 and 3.30. So real processes add only about a tenth of a second.
+A block's oldest transfer is 1,450 ms old, which is one interval of 750 and one link, and the block and its two votes take 620, 590 and 590.
+Only a shorter interval would give 3.0 s. But a block waits for its grandparent's notarization, which takes 1,210 ms on these links, so two intervals of 500 do not fit.
+
+On three shared cores the day missed its bound: a p99 of 4.0 s at `196f6690`, and 4.8 and 5.3 at `df04bedf`. A vote took 750, 890 and 1,020 ms, steadily within each run.
+That fits nodes under pressure, whose votes cross twice, by aggregators that each run draws anew. We did not confirm it.
