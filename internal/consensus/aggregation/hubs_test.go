@@ -48,7 +48,10 @@ func TestAComingProposerLearnsOfEveryHubThatANodeSendsTo(t *testing.T) {
 
 func TestEveryNodeLearnsOfItsHubsMates(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
-		n := newTestNetwork(t, 40) // Two or three to a group.
+		// A key's last byte gives its group. All are in one, or the listener might draw a hub that has no mate.
+		n := newTestNetwork(t, 128)
+		n.secrets = slices.DeleteFunc(n.secrets, func(key *bls.SecretKey) bool { return key.PublicKey()[bls.PublicKeySize-1]%16 != 0 })[:4]
+		n.committee = n.era(0, n.secrets)
 		n.slots.SlotMs, n.peers = 1000, 4
 		n.policy = route.Policy{FinalAggregators: 2, GroupAggregators: 2, GroupGapMs: 20, Lanes: true, Downlinks: true, Fanout: 16}
 		var nodes []*testNode
