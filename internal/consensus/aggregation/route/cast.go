@@ -205,7 +205,7 @@ func (r *Router) aggregators(purpose Purpose) (chosen []Peer) {
 			candidates, usual = rank.group, r.Policy.GroupAggregators
 		}
 		count := r.widened(usual)
-		chosen = append(chosen, head(r.reachable(head(candidates, count+usual)), count)...)
+		chosen = append(chosen, r.fittest(r.reachable(head(candidates, count+usual)), count)...)
 		chosen = append(chosen, r.reachable(r.reserves(candidates, usual, r.slot()))...)
 	}
 	return distinct(chosen)

@@ -36,6 +36,8 @@
 // A group has three aggregators. Each sends its sum to the four final aggregators, and along its lane: to the aggregator that has the
 // same place in each other group. A lane makes the certificate a hop sooner, and the final aggregators are for when none has enough.
 //
+// One that has not voted for five slots is passed over for a spare, until it has been voting again for four to twenty.
+//
 // A certificate leaves as soon as it has two thirds, so it cannot show who else is online. Once a slot a final aggregator therefore
 // gossips a later and fuller sum, the participation sample.
 //
@@ -67,6 +69,7 @@
 //     narrow their routes again. So do validators that keep giving different records to different groups.
 //   - A host is not counted until its record has reached its group's aggregators.
 //   - A teller has some 750 connections. The shortcut needs every row to have two thirds of its stake online.
+//   - Whoever keeps a host's votes out of every certificate and sample has a spare take its duties.
 //   - Aggregators are not paid, and a silent one is not punished.
 //
 // journal/vote-routing.md, journal/through-the-aggregators.md and journal/tellers.md have the measurements.

@@ -34,9 +34,9 @@ func (r *Router) ServesGroup() bool {
 
 func (r *Router) carriesDown() bool { return r.Policy.Downlinks && r.ServesGroup() }
 
-// serving returns a group's aggregators, passing over those that we cannot reach.
+// serving returns a group's aggregators, passing over those that we cannot reach, and those that rest.
 func (r *Router) serving(group []Peer) []Peer {
-	return head(r.reachable(head(group, 2*r.Policy.GroupAggregators)), r.Policy.GroupAggregators)
+	return r.fittest(r.reachable(head(group, 2*r.Policy.GroupAggregators)), r.Policy.GroupAggregators)
 }
 
 // BlockTargets returns the hosts to push new blocks to. A group's aggregators divide it between them, to spare their uplinks.

@@ -339,12 +339,13 @@ func (r *Router) receiveSample(from Peer, vote *beacon.Vote) error {
 
 func (r *Router) acceptSample(from Peer, checked beacon.CheckedVote) {
 	vote := checked.Vote()
+	r.noteOnline(&vote)
 	if vote.Statement.Slot > r.sampleSlot {
 		r.sampleSlot, r.sampleSigners = vote.Statement.Slot, nil
+		r.noteAway(r.sampleSlot)
 	}
 	r.sampleSigners = r.sampleSigners.Union(vote.Signers)
 	r.out.Samples = append(r.out.Samples, checked)
-	r.noteOnline(&vote)
 	r.keepSample(&vote)
 	r.gossip(from, r.Policy.Fanout/4, single(Participation, vote))
 }

@@ -72,7 +72,7 @@ func (r *Router) informants() (peers []Peer) {
 	for _, rank := range r.terms(2 * listenSlots) {
 		for i := range uint64(groupCount) { // The next group will do, if none of this one's is online.
 			group := head(rank.groups[(r.lot+i)%groupCount], 2*r.Policy.GroupAggregators)
-			if group = head(slices.DeleteFunc(slices.Clone(group), r.looksAbsent), r.Policy.GroupAggregators); len(group) > 0 {
+			if group = r.fittest(slices.DeleteFunc(slices.Clone(group), r.looksAbsent), r.Policy.GroupAggregators); len(group) > 0 {
 				peers = append(peers, group[r.lot/groupCount%uint64(len(group))])
 				break
 			}
@@ -95,14 +95,7 @@ func (r *Router) judgeInformant(first Peer) {
 	}
 }
 
-func (r *Router) looksAbsent(host Peer) bool {
-	for i := range r.roster.byPeer[host].members.All() {
-		if r.slot() < r.onlineUntil[i] {
-			return false
-		}
-	}
-	return true
-}
+func (r *Router) looksAbsent(host Peer) bool { return r.slot() >= r.onlineUntilOf(r.roster.byPeer[host]) }
 
 // receiveListen ignores a host, which gets our shares anyway. One that runs an older release asks after a reboot.
 func (r *Router) receiveListen(from Peer) {

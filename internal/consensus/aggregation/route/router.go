@@ -79,6 +79,7 @@ type Router struct {
 	downlinks
 	exchanging
 	telling
+	resting
 	subscriptions []subscription // By row.
 }
 
@@ -91,6 +92,7 @@ func New(config Config, roster *Roster, nowMs uint64) *Router {
 		connected: map[Peer]bool{config.Self: true},
 		listening: listening{listeners: make(map[Peer]beacon.Slot), lot: config.Seed},
 		downlinks: downlinks{voters: make(map[Peer]beacon.Slot)},
+		resting:   resting{restsUntil: make(map[Peer]beacon.Slot)},
 		telling:   telling{subscribers: make(map[Peer]beacon.Slot)},
 	}
 	lots := rand.New(rand.NewPCG(config.Seed, 1))
