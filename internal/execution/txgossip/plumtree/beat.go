@@ -114,6 +114,7 @@ func (l *link) hasWaiting() bool { return len(l.forwards)+len(l.late) > 0 || !l.
 func (r *Router) Beat(nowMs uint64) (out []Envelope, due bool) {
 	r.age(nowMs)
 	r.pull(nowMs)
+	r.retire(nowMs)
 	full := r.pace.isFull(nowMs)
 	for _, links := range [][]*link{r.peers, r.transients} {
 		for _, l := range links {

@@ -16,7 +16,7 @@
 //     on pruned links, and to a coming proposer that asks.
 //   - In a large network a few hubs push each transfer to some hundreds of nodes, where its tree gets more roots (carry.go).
 //   - A node that sends more than its budget sheds routes (upload.go), and one whose link has a backlog stops relaying on it (clog.go).
-//   - A new upstream peer begins lazy, if two others are there to push.
+//   - A new upstream peer begins lazy, if two others are there to push. Those that it displaces go one at a time (retire.go).
 //
 // Origins, hops, announcements and pulls are hearsay. It promises that:
 //   - If an honest upstream peer offers a transfer, it is pushed, or that upstream peer is asked for it

@@ -58,6 +58,8 @@ type link struct {
 	isUpstream  bool   // It is one of our upstream peers,
 	told        bool   // and knows whether it is.
 	lazyUntilMs uint64 // It began with every origin pruned, and may push none until then.
+	wasEager    bool   // It has been chosen to push some origin's transfers, since it became an upstream peer.
+	staysOn     bool   // It is one still, but has lost its place. See retire.go.
 
 	asksQuiet bool
 	pruned    map[Origin]struct{}
@@ -178,8 +180,9 @@ func (r *Router) chooseUpstreams() {
 		if isUpstream {
 			places--
 		}
-		if isUpstream != l.isUpstream {
-			l.isUpstream, l.told = isUpstream, false
+		l.staysOn = !isUpstream && l.wasEager && !r.behind && !r.farBehind
+		if isUpstream = isUpstream || l.staysOn; isUpstream != l.isUpstream {
+			l.isUpstream, l.told, l.wasEager = isUpstream, false, false
 		}
 	}
 }

@@ -75,9 +75,11 @@ func (r *Router) rebalance(nowMs uint64, t *Transfer) {
 		offers[0] = proven
 	}
 	for place, o := range offers {
-		if pruned := place >= r.policy.EagerPeers; pruned == o.routed {
+		pruned := place >= r.policy.EagerPeers
+		if pruned == o.routed {
 			o.by.route(nowMs, Route{t.origin, pruned})
 		}
+		o.by.wasEager = o.by.wasEager || !pruned && o.by.isUpstream
 	}
 	t.rebalanced = len(offers) >= r.policy.EagerPeers
 }

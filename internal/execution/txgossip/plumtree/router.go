@@ -56,6 +56,7 @@ type Router struct {
 	wasAway        bool // Since IsReturning was called it has lost its last peer, or a long silence has ended.
 	returnsUntilMs uint64
 	settlesMs      uint64
+	retiresMs      uint64
 
 	kept     map[Key]*Transfer
 	byAge    []*Transfer // Oldest first.
