@@ -11,4 +11,4 @@
 | The node that returned was the quickest to answer, so it spent its time on 5,000 to 7,500 refusals a second | Beyond 500 a second, `syncing` takes a second | `TestANodeThatHasJustStartedDelaysTheRefusalsOfACrowd` |
 | The heap had room for one second's garbage, while each collection scanned 4,500 stacks | Room for three, under the same ceiling | `TestABusyProcessHasRoomForSomeSecondsGarbageUpToItsSecondCeiling` |
 
-The throttle never saw the backlog because the first cause kept it out of the mempool. [A crowd of waiters](../a-crowd-of-waiters.md) has the figures.
+The throttle never saw the backlog because the first cause kept it out of the mempool. [A crowd of waiters](../a-crowd-of-waiters.md) has the figures. At nine tenths of capacity, one run in four still collapses.
