@@ -52,6 +52,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [node-cost](node-cost.md): cores and memory, also under overload.
 - [down-the-profile](down-the-profile.md): four savings, two that lost, and the floor of a node.
 - [waking-less](waking-less.md): what a wake-up costs, windows for 35,000 a second, and a budget for uploads.
+- [packets-and-wake-ups](packets-and-wake-ups.md): what a node sends and what wakes it, and the processor time that questions about holders had cost.
 - [admission-in-batches](admission-in-batches.md): judging arrivals in parallel.
 - [the-pipeline](the-pipeline.md): reading an account once, and building beside the commit.
 - [a-root-that-trails](a-root-that-trails.md): the seal leaves the way from one block to the next, and what that costs proofs.

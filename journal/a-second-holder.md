@@ -17,7 +17,7 @@ with the ids that it lacks, so the answer comes even if it lacks nothing else, a
 | A request that carries the whole transfer | One round trip exactly. But a transfer that enters a pool by that door is "known" when the push comes, and is not passed on |
 | The peer syncs it too | It would outlive a lost disk and a restart of every other node together. It doubles each log's writes, and lets peers use up the room that is kept for clients. Not built |
 
-While a client waits for the answer, the question and its pushes go at once, at most 50 times a second, and neither node leaves messages unread until a beat. Otherwise they follow the beats.
+While a client waits for the answer, the question and its pushes go at once, at most 50 times a second, and neither node leaves the other's messages unread until a beat. Otherwise they follow the beats, and [a long poll's waits for 5 s](packets-and-wake-ups.md#the-time-that-was-lost).
 Questions go to the peer that last answered, so a beat adds one question and one answer. What it does not own to in 0.4 s is put to another peer, and so on for 3 s.
 A peer is asked nothing more until it has answered, or for a second. So one of an earlier release, which reads four lists a second, gets longer lists and not more of them.
 

@@ -488,6 +488,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A node called a relayed transfer pending, and forgot it at a restart](mempool-a-relayed-transfer-was-pending-only-in-memory.md)
 - [A pending transfer went with its node's disk](pending-rested-on-one-disk.md)
 - [Questions about holders overran their peers](pending-questions-overran-their-peers.md)
+- [Questions about holders made a node a tenth dearer](pending-prompt-questions-ended-held-reads.md)
 - [A vast backlog that only a second holder has expires](pending-a-second-holders-vast-backlog.md)
 - [A node that started in a stall took no transfers](pending-no-transfers-after-a-start-in-a-stall.md)
 - [A vast backlog that a running node took in a cut expired](pending-a-running-nodes-vast-backlog.md)
