@@ -51,6 +51,18 @@ So the shortcut gains 0.25 s, and the quicker pace 0.1. The bad round gains litt
 On real processes, with 50 transfers a second and all 40 nodes on three cores, one pair of runs gave a median of 2.14 s without and 2.06 with, and p99s of 2.88 and 2.85. The two votes fell from 448 and 506 ms to 397 and 426.
 A node took 0.047 core in place of 0.041. That model is unkind, since half of its hosts are tellers, and its two groups often certify with no third hop.
 
+## On 400 real nodes
+
+`switch-day-400` ran once before and once after, on 16 machines with round trips of 440 ms. Many other changes lie between `fde65e69` and `599bd686`, but no other touches the route of votes.
+
+| One machine's view, ms: p50; p90; p99 | Before | After |
+|---|---|---|
+| From a vote to the notarization | 754; 807; 1,011 | 557; 665; 967 |
+| From that to the client's receipt | 952; 986; 1,228 | 757; 819; 989 |
+
+So each vote lost nearly one crossing of 220 ms. Four sampled nodes had 81 to 97% of their certificates by the shortcut. The median node took 0.123 core against 0.122, and sent 142 messages a second against 127.
+The largest node's memory was 621 MB against 543, and we did not find out whether it was a teller. At full size a teller has six times these connections, so it will probably pass 600 MB.
+
 ## The pace
 
 The pacemaker is unchanged. It goes by the time from a block's arrival to its notarization, and so chose 500 ms by itself for about half of the blocks above. On the real processes it kept 750.
