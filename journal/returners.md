@@ -260,6 +260,9 @@ Two of the four ran `196f6690` and two these changes, with a few other commits, 
 
 **So the consensus process is no longer the slow part, but a starved node serves hardly sooner.** Its engine is then the limit, and what that does is in proportion to the transfers.
 
+With all five, `return-under-load` served after 21, 18 and 19 s on real nodes, and 15 s in virtual time, where it had taken 34 to 39 and 26.
+A node that is paused on a line of 12 Mbit/s served after 42, over 47 and 24 s, and without them after over 49 and 37. So the wider windows show no harm there.
+
 **What stands in the way.** A returning engine needs 3.3 s of processor time for 160,000 transfers, and one on the old rules 4.2. A whole node that missed 70,000 needs 2.7 and 1.6 s for its two processes.
 The profile is flat: proving and hashing accounts 25%, opening the store 10%, indexes and the commit 8%, encoding bodies three times 6%, and nothing else over 5%. So 30 s takes a seventh of such a core, and no change that we found alters that by over a tenth.
 At 1,000 transfers a second a node needs about 0.1 core merely to keep up, so on a machine that cannot give its running nodes that, no returner is safe.
