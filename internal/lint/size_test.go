@@ -15,7 +15,7 @@ import (
 type size struct{ lines, constants, timers int }
 
 // recorded makes a rise a choice that shows in a diff. Before raising it, look for what the new mechanism replaces.
-var recorded = size{lines: 120_500, constants: 1681, timers: 266}
+var recorded = size{lines: 123_000, constants: 1735, timers: 272}
 
 func TestTheCodeIsAsLargeAsRecorded(t *testing.T) {
 	var counted size
