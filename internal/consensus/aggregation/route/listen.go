@@ -95,7 +95,9 @@ func (r *Router) judgeInformant(first Peer) {
 	}
 }
 
-func (r *Router) looksAbsent(host Peer) bool { return r.slot() >= r.onlineUntilOf(r.roster.byPeer[host]) }
+func (r *Router) looksAbsent(host Peer) bool {
+	return r.slot() >= r.onlineUntilOf(r.roster.byPeer[host])
+}
 
 // receiveListen ignores a host, which gets our shares anyway. One that runs an older release asks after a reboot.
 func (r *Router) receiveListen(from Peer) {
