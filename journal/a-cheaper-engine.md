@@ -75,6 +75,15 @@ An engine below its ceiling is 5 to 16 MB larger, and the consensus process up t
 
 Whole networks of 24 nodes had p99s of 6.4, 7.5, 8.1, 8.7 and 7.4 s in the trials of huge pages and of `SCHED_BATCH`, and 6.3, 6.3 and 9.1 once every node had huge pages, the last with half on the guided build. That shows no gain by itself.
 
+Nor do these, of the same 24 nodes with 100 s of mining and 40 after it. They ran in turn, beside other work, and every promise held.
+
+| | p99, s | A node, whole run | Its MB |
+|---|---|---|---|
+| With this entry, and the day's other work | 6.50; 9.89 | 95; 102 | 418; 427 |
+| `b180da5f` | 7.41; 6.66 | 104; 101 | 404; 404 |
+
+**So 0.7 of `b180da5f` is not shown.** The run of 9.89 s mined for 20 s longer, and its cores were still full half a minute after the switch.
+
 - **Two more nodes make it 10 s.** The cores are full for 10 to 20 s after the terminal block: its own execution, a first payload of 4,096, and an answer for each mined transfer all come then.
 - **With time to spare it is still 5 to 5.5 s in the steady state.** At the switch a payload takes about 1 s to be heard, 0.3 to 1.4 for the transfers that voters lack, 0.1 to 0.2 to execute, and 0.7 to 1.1 for each vote. So a free engine would not reach 4.5.
 - **No row is left above 1 thousandth that a local change would remove.** Signatures are near [their floor](vector-signatures.md). A leaf's `pread` is 1.5 here, and 6% of an engine on 2 GB. Mapping the files would spare most of it, but would count them as the node's memory.
