@@ -232,6 +232,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [a-cheaper-load](a-cheaper-load.md): where the lab's own processor time went, and what is left.
 - [one-queue](one-queue.md): CI's whole networks, longest first, on a quiet machine.
 - [real-tcp](real-tcp.md): a namespace for each node, and the collapse that our links hid.
+- [narrow-and-jittery-lines](narrow-and-jittery-lines.md): what fills a returner's line, and telling jitter from a queue.
 - [datagrams](datagrams.md): a second carrier for links that lose packets, and why BBR is not always on.
 - [simulator-under-the-newest-rules](simulator-under-the-newest-rules.md): stories that tested nothing, and four planted bugs that went uncaught.
 - [tests-under-the-newest-rules](tests-under-the-newest-rules.md): every test that was ported, pinned or deleted.

@@ -106,4 +106,4 @@ Each is a new stream with a window of 256 KiB, so a block of 800 KB takes three 
 **On 12 Mbit/s with CUBIC and round trips of up to 1.6 s, a node that was paused for 14 s still does not come back** while 1,000 payments a second last.
 Questions are no longer the cause. Its peers queue the relay for it meanwhile, and after a loss each connection carries about 0.5 Mbit/s. So stale transfers took 4 to 5 Mbit/s for 30 s after it had left the relay, and ranges got 1.
 A trial in which a node relays nothing to a peer that has been silent for 2 s brought it back after 36 s. With the fetcher's short queue off as well it took 48, in a run whose load fell short.
-That trial cannot stay, since a sound peer may have nothing to say. The relay needs to know how much each link has yet to deliver.
+That trial cannot stay, since a sound peer may have nothing to say. The relay needs to know how much each link has yet to deliver. [It now does](narrow-and-jittery-lines.md).

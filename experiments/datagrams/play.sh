@@ -14,7 +14,8 @@ play() {
   five-bbr) cat "$scenarios/loss-5.toml" && tcp=(--tcp cubic) ;;
   five-proxies) cat "$scenarios/loss-5.toml" && tcp=() ;;
   one) cat "$scenarios/lossy/loss-1.toml" ;;
-  narrow | bursts | some-lines) cat "$scenarios/lossy/$day.toml" ;;
+  narrow | bursts | some-lines | jitter) cat "$scenarios/lossy/$day.toml" ;;
+  reorder) sed '/^action = "jitter"/a reorder = true' "$scenarios/lossy/jitter.toml" ;;
   clean) without_loss loss-5.toml '' && tcp=(--tcp cubic) ;;
   quiet) without_loss loss-5.toml 's/^rate = .*/rate = 104/' && tcp=(--tcp cubic) ;;
   clean-20) without_loss lossy/narrow.toml '' && tcp=(--tcp cubic) ;;

@@ -17,4 +17,4 @@ Otherwise each dialled link may hold them back for 9 s, and then for a twentieth
 | Only the allowances | 11.6 and 6.3 s against 3.8, in turn. In six shorter pairs side by side, 20 alarms against 1 |
 | **Both** | In three such pairs, no alarm against 1. The p99 was 16.9, 8.4 and 23.6 s against 36.9, 18.2 and 19.1 |
 
-**Left.** A host with jitter on its own line, or to three of eight chosen peers, still takes that for a queue. No rehearsal has links with jitter.
+**Left.** A host with jitter on its own line, or to three of eight chosen peers, still takes that for a queue. No rehearsal has links with jitter. [Both were mended later](datagrams-jitter-on-a-nodes-own-line.md).

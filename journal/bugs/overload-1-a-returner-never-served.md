@@ -9,4 +9,4 @@ Each block was then whole long after it was final, so the node went on lacking f
 
 **Tests.** `scenarios/virtual/return-under-load.toml`, and `TestAFullBlockThatOnlyOnePeerHoldsComesInAFewRoundTrips`.
 
-**What is left.** On a narrow line with long round trips, [stale relay](../rebuilding-blocks.md#what-stands-in-the-way) still keeps a paused node out.
+**What is left.** On a narrow line with long round trips, [stale relay](../rebuilding-blocks.md#what-stands-in-the-way) still kept a paused node out, until [a later fix](overload-3-a-paused-node-on-a-narrow-line.md).
