@@ -156,6 +156,8 @@ The ones that are still open are in the README's [known issues](../../README.md#
 ## Catching up and the network
 - [A node that restarted under load said `syncing` until the load ended](overload-1-a-returner-never-served.md)
 - [Finality stopped with all stake up, while few nodes held a backlog](overload-2-finality-stopped-after-a-flood.md)
+- [On 12 Mbit/s a paused node did not come back](overload-3-a-paused-node-on-a-narrow-line.md)
+- [Jitter on a node's own line turned its datagrams off](datagrams-jitter-on-a-nodes-own-line.md)
 - [One peer's jitter kept all of a host's links on TCP](datagrams-one-peers-jitter.md)
 - [A link could keep to the worse of its two carriers](datagrams-slower-than-tcp.md)
 - [A peer could aim one node's datagrams at another](datagrams-tickets-passed-on.md)
@@ -488,6 +490,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A node called a relayed transfer pending, and forgot it at a restart](mempool-a-relayed-transfer-was-pending-only-in-memory.md)
 - [A pending transfer went with its node's disk](pending-rested-on-one-disk.md)
 - [Questions about holders overran their peers](pending-questions-overran-their-peers.md)
+- [Questions about holders made a node a tenth dearer](pending-prompt-questions-ended-held-reads.md)
 - [A vast backlog that only a second holder has expires](pending-a-second-holders-vast-backlog.md)
 - [A node that started in a stall took no transfers](pending-no-transfers-after-a-start-in-a-stall.md)
 - [A vast backlog that a running node took in a cut expired](pending-a-running-nodes-vast-backlog.md)
@@ -752,6 +755,8 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [Two short spells of wrong answers about now](reads-two-short-wrong-answers.md)
 - [A signer left a lagging engine for a node that was cut off](signer-moved-to-a-node-that-was-cut-off.md)
 - [In a stall under load, one address's `/v1/status` gets `busy`](pending-status-is-busy-in-a-stall.md)
+- [Old transfers were passed by later ones for as long as an overload lasted](overload-a-busy-payer-was-passed-for-ever.md)
 - [One burst on an idle chain was told `busy`](engine-3-a-burst-on-an-idle-chain-was-told-busy.md)
 - [A kill at four fifths of capacity collapsed the network](overload-4-a-crowd-of-waiters-collapsed-the-nodes.md)
 - [A long list of opening balances took a node past its memory](overload-the-network-file-took-a-node-past-its-memory.md)
+- [After an overload, new payments waited 25 s in the kernel](overload-new-payments-waited-in-the-accept-queue.md)
