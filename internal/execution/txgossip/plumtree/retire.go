@@ -15,7 +15,7 @@ func (r *Router) retire(nowMs uint64) {
 	case first < 0:
 		r.retiresMs = 0
 	case r.retiresMs == 0:
-		r.retiresMs = nowMs + retireEveryMs
+		r.retiresMs = nowMs + retireEveryMs + r.peers[first].rank%(2*retireEveryMs) // Ranks are random, so nodes do not all act together.
 	case nowMs >= r.retiresMs:
 		r.peers[first].wasEager, r.retiresMs = false, 0
 		r.chooseUpstreams()
