@@ -22,8 +22,9 @@ const (
 	redialSlowlyEvery = 10 * time.Second
 	// fullRetryAfter spares a host that has no room, a boot node above all.
 	fullRetryAfter = 30 * time.Second
-	// surplusGrace lets a returning peer rejoin gossip before its stand-in goes.
-	surplusGrace = 15 * time.Second
+	// surplusGrace lets a returning peer rejoin gossip before its stand-in goes. Each host waits up to surplusSpread longer,
+	// or the return of a fifth of the network would end a fifth of all links at one moment.
+	surplusGrace, surplusSpread = 15 * time.Second, 30 * time.Second
 	// standInAfter is long enough for a round of dials, and then for those to the hosts that they refer us to.
 	standInAfter = 5 * time.Second
 	// failuresMax failed dials make the table forget a host that it never had.
@@ -80,11 +81,16 @@ type table struct {
 	unwanted []PeerID
 	// shortSince is when the hosts that we dialled last filled the chosen places, or when we began to dial.
 	shortSince time.Time
+	// grace is this host's own; see surplusGrace.
+	grace time.Duration
 }
 
 func newTable(self PeerID, target int) *table {
 	outbound := (target + 1) / 2
-	return &table{self: self, outboundMin: outbound, inboundMax: 2*target - outbound, entries: map[PeerID]*entry{}}
+	return &table{
+		self: self, outboundMin: outbound, inboundMax: 2*target - outbound, entries: map[PeerID]*entry{},
+		grace: surplusGrace + rand.N(surplusSpread),
+	}
 }
 
 func (t *table) noteForkID(id PeerID, forkID uint8) {
@@ -344,7 +350,7 @@ func (t *table) disconnected(id PeerID, now time.Time) {
 
 // nextDrop gives up the most junior outbound peer, if there are too many.
 func (t *table) nextDrop(now time.Time, spare func(PeerID) bool) (PeerID, bool) {
-	settled := func(e *entry) bool { return e.standing == outboundPeer && now.Sub(e.joinedAt) >= surplusGrace }
+	settled := func(e *entry) bool { return e.standing == outboundPeer && now.Sub(e.joinedAt) >= t.grace }
 	all, sameFork := t.tally(settled)
 	if all <= t.outboundMin {
 		return "", false

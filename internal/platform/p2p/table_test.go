@@ -59,7 +59,7 @@ func TestLostPeersAreRedialledAfterBeingReplacedAndDisplaceTheirStandIns(t *test
 		t.Fatal("dropped a stand-in before the returning peers had settled")
 	}
 	for range 5 {
-		table.nextDrop(now.Add(surplusGrace), nobody)
+		table.nextDrop(now.Add(table.grace), nobody)
 	}
 	if got := slices.Sorted(slices.Values(table.peerIDs())); !slices.Equal(got, original) {
 		t.Fatalf("kept %q, want %q", got, original)
@@ -193,10 +193,37 @@ func TestHostsCannotOutrankThoseDialledBeforeThemByFailingQuickly(t *testing.T) 
 				table.admit(named(id), 0, now)
 			}
 			for range hostile {
-				if id, _ := table.nextDrop(now.Add(surplusGrace), nobody); slices.Contains(honest, id) {
+				if id, _ := table.nextDrop(now.Add(table.grace), nobody); slices.Contains(honest, id) {
 					t.Errorf("%q was drawn first and answered, and has lost its place", string(id))
 				}
 			}
 		})
+	}
+}
+
+func TestHostsWhosePeersReturnTogetherDropTheirStandInsAtDifferentTimes(t *testing.T) {
+	const hosts = 300
+	dropsIn := map[int]int{}
+	for range hosts {
+		table := newTable("self", 2)
+		table.hear(numbered(0), 0, Subnet{})
+		lost := welcomeAll(table, dawn)[0]
+		table.disconnected(lost, dawn)
+		table.hear(numbered(1), 0, Subnet{})
+		welcomeAll(table, dawn.Add(time.Minute))
+		for second := range 60 {
+			if _, drop := table.nextDrop(dawn.Add(time.Minute+time.Duration(second)*time.Second), nobody); drop {
+				dropsIn[second]++
+			}
+		}
+	}
+	dropped := 0
+	for second, count := range dropsIn {
+		if dropped += count; second < 15 || count > hosts/5 {
+			t.Errorf("%d of %d hosts dropped theirs after %d s", count, hosts, second)
+		}
+	}
+	if dropped != hosts {
+		t.Errorf("only %d of %d hosts dropped theirs", dropped, hosts)
 	}
 }
