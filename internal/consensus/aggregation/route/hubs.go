@@ -37,12 +37,16 @@ func (r *Router) MayBeHub(peer Peer) bool {
 	return may
 }
 
-// HubPlace returns where a peer stands among its group's aggregators and their spares, if it is one of those.
+// HubPlace returns where a peer stands among its group's aggregators and their spares, if it is one of those. Those that
+// rest are not counted before one that serves, since the place chooses its part of a block's parity.
 func (r *Router) HubPlace(peer Peer) (place int, mayBeHub bool) {
 	if sender := r.roster.byPeer[peer]; sender != nil && r.twoLevels() {
 		for _, rank := range r.terms(overlapSlots) {
-			if place = slices.Index(head(rank.groups[sender.group], 2*r.Policy.GroupAggregators), peer); place >= 0 {
-				return place, true
+			candidates := head(rank.groups[sender.group], 2*r.Policy.GroupAggregators)
+			for _, hubs := range [][]Peer{r.fittest(candidates, r.Policy.GroupAggregators), candidates} {
+				if place = slices.Index(hubs, peer); place >= 0 {
+					return place, true
+				}
 			}
 		}
 	}

@@ -46,10 +46,9 @@ func (r *Router) onlineUntilOf(h *host) (until beacon.Slot) {
 
 // fittest returns the first so many of some hosts, in their order. One that rests is taken only for want of others.
 func (r *Router) fittest(hosts []Peer, count int) []Peer {
-	hosts = slices.Clone(hosts)
 	for i := len(hosts) - 1; i >= 0 && len(hosts) > count; i-- {
 		if r.slot() < r.restsUntil[hosts[i]] {
-			hosts = slices.Delete(hosts, i, i+1)
+			hosts = slices.Concat(hosts[:i], hosts[i+1:])
 		}
 	}
 	return head(hosts, count)

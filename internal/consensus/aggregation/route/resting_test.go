@@ -77,3 +77,13 @@ func TestANodeThatHasJustStartedTakesNobodyToBeAway(t *testing.T) {
 		t.Errorf("it uses %v, and the others use %v", b.GroupHubs(), group[:3])
 	}
 }
+
+func TestASpareCarriesThePartOfTheParityThatWouldBeMissing(t *testing.T) {
+	b, group := newLargeBench(t)
+	b.sampleSlots(30, group[1])
+	for want, hub := range b.GroupHubs() {
+		if place, _ := b.HubPlace(hub); place != want {
+			t.Errorf("hub %d has place %d", want, place)
+		}
+	}
+}
