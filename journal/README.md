@@ -35,6 +35,7 @@ One entry for each decision: the problem, the options, what was measured, and wh
 - [rival-blocks](rival-blocks.md): a vote waits for a better block that is announced, and other ways to keep to one block a round.
 - [a-late-proposers-deadline](a-late-proposers-deadline.md): a slow proposer drops its block by the quorum's time; and when a group's sum should leave.
 - [carrying-down](carrying-down.md): hubs push young transfers to their users, and parity in parts that fit TCP's first window.
+- [when-a-fifth-returns](when-a-fifth-returns.md): those who stood in for a returner carry on until it can do the work.
 - [parity](parity.md): an erasure code behind each compact block, so that votes do not wait for its last transfers.
 - [room-in-seconds](room-in-seconds.md): blocks sized by time, why the median round fails, and a long round that is no cut.
 - [overload-at-the-api](overload-at-the-api.md): saying `busy` in time, and letting callers go.

@@ -760,3 +760,4 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A kill at four fifths of capacity collapsed the network](overload-4-a-crowd-of-waiters-collapsed-the-nodes.md)
 - [A long list of opening balances took a node past its memory](overload-the-network-file-took-a-node-past-its-memory.md)
 - [After an overload, new payments waited 25 s in the kernel](overload-new-payments-waited-in-the-accept-queue.md)
+- [A returning fifth slowed everyone](a-returning-fifth-slowed-everyone.md)
