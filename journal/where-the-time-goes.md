@@ -311,6 +311,7 @@ We had dropped the worst 44 of 172 by two trial loads. That hardly helps. In the
 
 1. `switch-day-400`, on 16 machines in packets of 1,500 bytes with no loss, has never been played. With only the remedies for dead proposers, where does its time go, what do its slow blocks log, and what do profiles of its nodes and returners show?
 2. The same again with the changes for speed: do they act on real links, and does every promise hold?
-3. Then `switch-day`, once, on 128 machines.
+3. Added after the second run: does [the remedy for the returning fifth](when-a-fifth-returns.md) bring the p99 under 6 s? And does every promise hold if half of the machines run `b180da5f`, which has neither tellers nor the new parity?
+4. Then `switch-day`, once, on 128 machines.
 
 The terms are those of the earlier runs: CUBIC, round trips of 420 to 460 ms on 400 nodes and 310 to 340 on 3,200, and the same rule for a void run. No machine is dropped beforehand.
