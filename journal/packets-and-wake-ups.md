@@ -28,7 +28,7 @@ Spare copies take under 0.2. Each minute's poll of the time servers parsed the w
 Engines of one build differ by up to a tenth, with the routes that they carry, so the fourth row's gain is within the noise. It is plainer in the questions: at the ordinary load they fell from 4.4 a second to 0.9.
 At the peak there are still 4.6, with a tenth of the ids. In a mixed network an old node also answers the new ones' questions.
 
-**The cost.** A node that stops says `syncing` to a long poll whose transfer is in no block and under 5 s old. It used to say `pending` from a round trip on. Either way the client goes to another node.
+**The later search is undone** (`late-holders.patch`), since its gain was within the noise. A model that tested the API found its price: a long poll can end before its time, when the node stops or a stall releases it, and it then got `syncing` where it had got `pending`.
 
 ## Wake-ups
 

@@ -120,26 +120,6 @@ func TestTheWaitForAHolderDelaysNoReceipt(t *testing.T) {
 	})
 }
 
-func TestALongPollSeeksAHolderOnlyIfItsReceiptIsLate(t *testing.T) {
-	p2ptest.Bubble(t, func(t *testing.T) {
-		n, answered := amongOthers(t), make(chan reply)
-		quick, _ := n.sign(nil)
-		go func() { answered <- n.post(quick, "?wait=8s") }()
-		time.Sleep(4 * time.Second)
-		n.finalize(n.propose())
-		(<-answered).wantStatus(http.StatusOK, "finalized finalized")
-		if time.Sleep(time.Minute); len(n.sought()) > 0 {
-			t.Error("peers were asked about a transfer whose caller had its receipt")
-		}
-
-		late, _ := n.sign(nil)
-		go func() { answered <- n.post(late, "?wait=8s") }()
-		time.Sleep(8*time.Second - holderWait + time.Millisecond)
-		n.Pool.NoteHeld(n.sought())
-		(<-answered).wantStatus(http.StatusAccepted, "pending")
-	})
-}
-
 func TestAClientWhoWaitsHasPeersAskedAgain(t *testing.T) {
 	p2ptest.Bubble(t, func(t *testing.T) {
 		n := amongOthers(t)
@@ -194,5 +174,19 @@ func TestASecondAnswerAboutATransferWakesNoCall(t *testing.T) {
 				t.Errorf("the answer was news: %t, and it woke the calls: %t", isNews, woken)
 			}
 		}
+	})
+}
+
+// It may end early, as when the node stops or a stall releases it, and must then have a holder already.
+func TestALongPollSeeksAHolderAtOnce(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n, answered := amongOthers(t), make(chan reply)
+		transfer, _ := n.sign(nil)
+		go func() { answered <- n.post(transfer, "?wait=30s") }()
+		if time.Sleep(time.Millisecond); len(n.sought()) != 1 {
+			t.Error("no peer is asked about the transfer")
+		}
+		n.finalize(n.propose())
+		(<-answered).wantStatus(http.StatusOK, "finalized finalized")
 	})
 }

@@ -17,18 +17,7 @@ const (
 	holderWait = rest.HeadWait
 	// holderWaitMin allows one more question at the end of a long wait, since the search may have stopped long before.
 	holderWaitMin = 500 * time.Millisecond
-	// seekAfter is longer than nearly all waits for finality. A poll that leaves holderWait after it seeks no holder sooner.
-	seekAfter = 5 * time.Second
 )
-
-// seekHolderLater has a holder sought in time for the end of a long poll. Most end with a receipt before that, and so cost no question.
-func (s *Server) seekHolderLater(q *inquiry, poll longPoll) (stop func() bool) {
-	later, id := q.seeksLater, q.id
-	if q.seeksLater = false; !later || len(s.needingHolders([]*inquiry{q})) == 0 {
-		return func() bool { return false }
-	}
-	return time.AfterFunc(seekAfter-time.Since(poll.arrived), func() { s.Pool.SeekHolders([]wire.Hash{id}) }).Stop
-}
 
 // awaitKept comes before each answer, and outside any turn.
 func (s *Server) awaitKept(c *call, inquiries ...*inquiry) error {

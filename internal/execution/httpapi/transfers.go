@@ -44,11 +44,9 @@ func (s *Server) sendTransfer(c *call) error {
 		return err
 	}
 	repeated := backlogged && s.Pool.Has(transfer.ID(s.Chain.ChainID()))
-	q.seeksLater = poll.wait >= seekAfter+holderWait
 	if err := s.offers.Turn(c.r.Context(), c.Call, q); err != nil {
 		return err
 	}
-	defer s.seekHolderLater(q, poll)()
 	s.reconsider(c, []*inquiry{q}, nil)
 	if q.unsent != nil {
 		if c.retryAfter = s.Pool.RetryAfter(); c.retryAfter > 0 && s.promptRefusals.Allow() {
@@ -156,7 +154,7 @@ func (s *Server) offer(inquiries []*inquiry) {
 		}
 		submitted = submitted[len(run):]
 	}
-	s.Pool.SeekHolders(idsOf(s.needingHolders(those(fresh, func(q *inquiry) bool { return !q.seeksLater }))))
+	s.Pool.SeekHolders(idsOf(s.needingHolders(fresh))) // Now, so that a long poll has the answer when it ends.
 }
 
 func writeStatus(w http.ResponseWriter, code int, q *inquiry) error {

@@ -47,8 +47,6 @@ type inquiry struct {
 	given *ledger.Transfer
 	// takenAt is when the mempool began to keep it for this call.
 	takenAt time.Time
-	// seeksLater leaves the search for a holder to [Server.seekHolderLater].
-	seeksLater bool
 
 	status rest.TransferStatus
 	held   bool // A block has it, though the status may not name that.
