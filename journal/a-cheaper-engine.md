@@ -34,6 +34,7 @@ Most rows are misses of the processor's caches. A random read of 256 MB took 253
 ## Huge pages
 
 The first three quarters of the heap's ceiling are now marked for huge pages before they are touched, and the code is gathered at a start. Gathering remains for the rest.
+The mark [is lifted while there is no pressure](bugs/huge-pages-kept-a-nodes-peak.md), which came after these figures.
 
 | Run | Program | While mining | The 26 s after the terminal block | Both |
 |---|---|---|---|---|

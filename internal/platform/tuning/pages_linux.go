@@ -20,7 +20,7 @@ import (
 // A node wakes for little work on scattered memory, so much of its time goes to finding pages. Huge pages spare that.
 //
 // When the kernel gives them on first touch, any goroutine may wait while it makes room, and memory that is barely used
-// counts in full. So only the bottom of the heap gets them that way, which Go fills first and gives back last. For the
+// counts in full. So only the bottom of the heap gets them that way, and only at a start or under pressure. For the
 // rest one goroutine asks afterwards, and only where the small pages are nearly all in use. journal/a-cheaper-engine.md has the gains.
 const (
 	hugePageBytes = 2 << 20
@@ -39,16 +39,29 @@ func hugePagesAllowed() bool {
 	return err == nil && !bytes.Contains(setting, []byte("[never]"))
 }
 
-// growInHugePages has the heap's next so many bytes come in huge pages as they are touched. That spares the
-// copy that gathering makes, and serves a heap that grows under pressure, when nothing is gathered.
+// growInHugePages has the heap's next so many bytes come in huge pages as they are touched, and returns where they are. That
+// spares the copy that gathering makes, and serves a heap that grows under pressure, when nothing is gathered.
 //
 // Advice lasts only as long as its mapping, and Go maps its heap as it grows. So the heap is grown now, by an allocation
 // that is never touched and takes no memory.
-func growInHugePages(size uint64) {
-	if hugePagesAllowed() {
-		_ = unix.Madvise(make([]byte, size), unix.MADV_HUGEPAGE) // Small pages will do.
-		debug.FreeOSMemory()
+func growInHugePages(size uint64) (bottom pageRun) {
+	if !hugePagesAllowed() {
+		return bottom
 	}
+	bottom.from = uintptr(unsafe.Pointer(unsafe.SliceData(make([]byte, size))))
+	bottom.to = bottom.from + uintptr(size)
+	bottom.wantHugePages(true)
+	debug.FreeOSMemory()
+	return bottom
+}
+
+// wantHugePages must not stay true, since the kernel then fills in again whatever Go gives back. If it fails, small pages will do.
+func (r pageRun) wantHugePages(wanted bool) {
+	advice := uintptr(unix.MADV_NOHUGEPAGE)
+	if wanted {
+		advice = unix.MADV_HUGEPAGE
+	}
+	_, _, _ = unix.Syscall(unix.SYS_MADVISE, r.from, r.to-r.from, advice)
 }
 
 // gatherProgram asks for huge pages for the program's own code, which every process of it then shares.
@@ -62,7 +75,7 @@ func gatherProgram() (again bool) {
 }
 
 // gatherPages runs until ctx ends.
-func gatherPages(ctx context.Context) {
+func gatherPages(ctx context.Context, bottom pageRun) {
 	if !hugePagesAllowed() {
 		return
 	}
@@ -75,17 +88,29 @@ func gatherPages(ctx context.Context) {
 	}
 	chosen := chosenPages{}
 	for range await.Ticks(ctx, gatherEvery) {
-		if UnderPressure() { // A gathering takes a minute or more to pay for itself.
-			continue
-		}
-		mappings, _ := os.ReadFile("/proc/self/maps") // Without them there is nothing to do.
-		for _, run := range runsOf(hugePagesIn(string(mappings)), chosen.choose) {
-			if errno := run.gather(); errno == unix.ENOMEM || errno == unix.EBUSY {
-				await.Sleep(ctx, scarceFor)
-				break
-			}
+		if scarce := chosen.tend(bottom, UnderPressure()); scarce {
+			await.Sleep(ctx, scarceFor)
 		}
 	}
+}
+
+// tend gathers the heap's pages, and reports whether huge ones are scarce. A gathering takes a minute or more to pay for
+// itself, so under pressure it only has the bottom of the heap come in huge pages.
+func (c chosenPages) tend(bottom pageRun, pressed bool) (scarce bool) {
+	defer bottom.wantHugePages(pressed)
+	if pressed {
+		return false
+	}
+	mappings, _ := os.ReadFile("/proc/self/maps") // Without them there is nothing to do.
+	for _, run := range runsOf(hugePagesIn(string(mappings)), c.choose) {
+		if run.from < bottom.to && bottom.from < run.to {
+			bottom.wantHugePages(true) // Otherwise the kernel refuses.
+		}
+		if errno := run.gather(); errno == unix.ENOMEM || errno == unix.EBUSY {
+			return true
+		}
+	}
+	return false
 }
 
 type pageRun struct{ from, to uintptr }

@@ -59,9 +59,15 @@ func TestTheHeapGrowsInHugePagesAndTakesNoMemoryBeforehand(t *testing.T) {
 		}
 		return sum
 	}
-	growInHugePages(size)
+	bottom := growInHugePages(size)
 	if mapped, resident := advisedKB("Size:"), advisedKB("Rss:"); mapped < size>>10 || resident > size>>10/8 {
 		t.Fatalf("%d KB have the advice, and %d of them are resident", mapped, resident)
+	}
+	// With the advice the kernel fills in what Go has given back, so a node would keep its peak for ever.
+	for _, pressed := range []bool{false, true, false, true} {
+		if (chosenPages{}).tend(bottom, pressed); (advisedKB("Size:") >= size>>10) != pressed {
+			t.Errorf("under pressure: %t; %d KB have the advice", pressed, advisedKB("Size:"))
+		}
 	}
 	used := bytes.Repeat([]byte{1}, size/2)
 	if resident := advisedKB("Rss:"); resident < len(used)>>10*3/4 {

@@ -4,6 +4,8 @@ package tuning
 
 import "context"
 
-func gatherPages(context.Context) {}
+type pageRun struct{}
 
-func growInHugePages(uint64) {}
+func gatherPages(context.Context, pageRun) {}
+
+func growInHugePages(uint64) pageRun { return pageRun{} }

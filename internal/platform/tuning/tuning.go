@@ -20,10 +20,10 @@ func Run(ctx context.Context, budget Budget) {
 	if os.Getenv("LARCHMONT_TUNING") == "off" {
 		return
 	}
-	growInHugePages(budget.CeilingBytes / 4 * 3)
+	bottom := growInHugePages(budget.CeilingBytes / 4 * 3)
 	var pages sync.WaitGroup
 	defer pages.Wait()
-	pages.Go(func() { gatherPages(ctx) })
+	pages.Go(func() { gatherPages(ctx, bottom) })
 	cores := newCoreChooser(runtime.GOMAXPROCS(0))
 	lookedAt, used, allocated := time.Now(), cpuTime(), allocatedBytes()
 	var gauge pressure
