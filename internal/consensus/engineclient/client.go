@@ -121,7 +121,10 @@ func (c *Client) act(running context.Context, action planner.Action) planner.Eve
 	case planner.Compare:
 		theirs, err := engine.ExchangeConfiguration(ctx, a.Ours, c.config.Report())
 		c.peerAddress.Store(theirs.PeerAddress)
-		if c.stallMs.Swap(theirs.StallMs) != theirs.StallMs && c.config.OnStall != nil {
+		if was := c.stallMs.Swap(theirs.StallMs); was != theirs.StallMs && c.config.OnStall != nil {
+			if was == 0 {
+				c.config.Logger.Info("most links stall, as if packets were lost; allowing proposers longer", "stall_ms", theirs.StallMs)
+			}
 			c.config.OnStall(running, theirs.StallMs)
 		}
 		return planner.Compared{Theirs: theirs, Err: err}
