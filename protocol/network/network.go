@@ -14,7 +14,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	jsonv2 "github.com/go-json-experiment/json"
@@ -97,7 +96,9 @@ func Parse(data []byte) (*File, error) {
 	}
 	var f File
 	// A list that grew as it was read would take five times its memory.
-	f.Genesis.Accounts = slices.Grow(f.Genesis.Accounts, bytes.Count(data, []byte(`"address"`)))
+	if count := bytes.Count(data, []byte(`"address"`)); count > 0 {
+		f.Genesis.Accounts = make([]Account, 0, count)
+	}
 	err := decodeStrictly(data, &f)
 	if err != nil || f.namesZeroAddress() {
 		err = cmp.Or(findBadRow(data), err)
