@@ -169,8 +169,9 @@ type Configuration struct {
 	// KnownVersion is the newest version of the rules that the process knows.
 	KnownVersion ledger.Version `json:"known_rule_changes"`
 	// StallMs comes only from the engine, and is no setting: it is how long lost packets have lately held up most of its links.
-	// A lack of processor time counts too.
+	// Pressed, likewise, says that it is short of processor time.
 	StallMs uint64 `json:"stall_ms,omitempty"`
+	Pressed bool   `json:"pressed,omitempty"`
 	// PeerAddress, likewise, is where other engines reach this one.
 	PeerAddress string `json:"peer_address,omitempty"`
 	// Overruling is for the consensus layer's own check of terminal blocks. It came from the engine, and is not sent.

@@ -311,7 +311,7 @@ func (n *node) assemble(context.Context) (err error) {
 		Slow:      func() bool { return n.engine.Slow() || tuning.UnderPressure() }, Backlogged: n.relayCanWait,
 		AtBlock: func() bool { return n.api.AtBlock() || n.templates.Load() > 0 || len(n.peers.Waiting()) > 0 },
 	})
-	n.engine.StallMs, n.engine.Variant = n.stallMs, n.revisions.Variant
+	n.engine.Delays, n.engine.Variant = n.delays, n.revisions.Variant
 	n.engine.PeerAddress = n.host.Address()
 	exchange := compactblock.New(compactblock.Config{Host: n.host, ChainID: n.chain.ChainID(), Engine: n.engine.Filler(), Clock: n.Clock, Metrics: n.metrics})
 	n.onClose(exchange.Close)
@@ -348,14 +348,8 @@ func (n *node) relayCanWait() bool {
 	return n.pool.Throttled() || tuning.UnderPressure() && n.chain.Status().Phase == handoff.PhaseWork
 }
 
-// stallMs counts pressure as a stall, since that too holds up every message. Without the slack that this gives the consensus
-// layer, backups would race with proposers who are still at the terminal block, and every round would pass for overdue.
-func (n *node) stallMs() uint64 {
-	const pressedStallMs = 500
-	if tuning.UnderPressure() {
-		return max(n.txGossip.StallMs(), pressedStallMs)
-	}
-	return n.txGossip.StallMs()
+func (n *node) delays() (stallMs uint64, pressed bool) {
+	return n.txGossip.StallMs(), tuning.UnderPressure()
 }
 
 // freshPool is the pool as one who fills a block sees it: with what the gossip has yet to hand over.

@@ -72,3 +72,29 @@ func TestAStarvedBackupWaitsNoLongerThanAPromptQuorumAndHasNoDeadline(t *testing
 		}
 	}
 }
+
+func TestABackupOnFullProcessorsWaitsLongerForADeadRankOnlyIfTheQuorumIsSlowToo(t *testing.T) {
+	for _, c := range []struct {
+		quorum
+		told   Stalled
+		window beacon.Turn
+	}{
+		{quorum{2, 2}, Stalled{Pressed: true}, pacemaker.WindowTurns},
+		{quorum{2, 1}, Stalled{Pressed: true}, pacemaker.WindowTurns},
+		{quorum{2, 2}, Stalled{Ms: 500}, 2 * pacemaker.WindowTurns},
+		{quorum{5, 2}, Stalled{Pressed: true}, 2 * pacemaker.WindowTurns},
+		{quorum{5, 2}, Stalled{}, pacemaker.WindowTurns},
+	} {
+		b, head, executed := c.play(t)
+		for range 4 { // Its engine is quick.
+			b.core.pacemaker.NoteExecution(&b.core.head.timing, 10)
+		}
+		b.step(c.told)
+		executed.TookMs = 10
+		b.step(executed)
+		b.wantHead(head)
+		if w := b.core.pacemaker.WindowAt(&b.core.head.timing, head.Header.Position.NextRound(), 0); w.Until-w.From != c.window {
+			t.Errorf("%+v: the first rank has %+v", c, w)
+		}
+	}
+}

@@ -38,8 +38,8 @@ type Config struct {
 	Refetch func(block wire.Hash)
 	// Report describes the consensus layer, for the engine to show operators.
 	Report func() engineapi.Report
-	// OnStall, unless nil, receives each change of [engineapi.Configuration.StallMs].
-	OnStall func(ctx context.Context, stallMs uint64)
+	// OnStall, unless nil, receives each change of [engineapi.Configuration.StallMs] and its Pressed.
+	OnStall func(ctx context.Context, stallMs uint64, pressed bool)
 }
 
 // A Client keeps one engine in step with the store. Choose and Anticipate are for one goroutine, the
@@ -53,6 +53,7 @@ type Client struct {
 	agreed, lags        atomic.Bool
 	peerAddress         atomic.Value
 	stallMs             atomic.Uint64
+	pressed             atomic.Bool
 	trouble             atomic.Pointer[error]
 	engineRun           atomic.Pointer[string]
 	// The driver repeats these after every vote, and a repeat is not worth waking the planner for.
@@ -121,11 +122,12 @@ func (c *Client) act(running context.Context, action planner.Action) planner.Eve
 	case planner.Compare:
 		theirs, err := engine.ExchangeConfiguration(ctx, a.Ours, c.config.Report())
 		c.peerAddress.Store(theirs.PeerAddress)
-		if was := c.stallMs.Swap(theirs.StallMs); was != theirs.StallMs && c.config.OnStall != nil {
-			if was == 0 {
-				c.config.Logger.Info("most links stall, as if packets were lost; allowing proposers longer", "stall_ms", theirs.StallMs)
-			}
-			c.config.OnStall(running, theirs.StallMs)
+		stallMs, pressed := c.stallMs.Swap(theirs.StallMs), c.pressed.Swap(theirs.Pressed)
+		if stallMs == 0 && theirs.StallMs > 0 || !pressed && theirs.Pressed {
+			c.config.Logger.Info("messages are held up", "by_stalled_links_ms", theirs.StallMs, "by_full_processors", theirs.Pressed)
+		}
+		if (stallMs != theirs.StallMs || pressed != theirs.Pressed) && c.config.OnStall != nil {
+			c.config.OnStall(running, theirs.StallMs, theirs.Pressed)
 		}
 		return planner.Compared{Theirs: theirs, Err: err}
 	case planner.AskWorkBlock:

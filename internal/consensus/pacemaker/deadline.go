@@ -31,12 +31,16 @@ func (p *Pacemaker) noteRound(notarized *Block) {
 	}
 }
 
-// isFarFromAPromptQuorum reports whether votes take a while, and each of the last few blocks took little longer than its votes.
-// A proposer can make its own round slow, which only ends this. Nobody can make a round quicker than the quorum is.
+// quorumIsPrompt reports whether each of the last few blocks took little longer than its votes. A proposer can make its
+// own round slow, which only ends this. Nobody can make a round quicker than the quorum is.
+func (p *Pacemaker) quorumIsPrompt() bool {
+	measured := p.roundTurns.count >= sizedRounds
+	return measured && p.roundTurns.highest() <= promptTurns+p.sizes.trips.median() && p.roundsAreEnding()
+}
+
+// isFarFromAPromptQuorum adds that votes take a while.
 func (p *Pacemaker) isFarFromAPromptQuorum() bool {
-	trip := p.sizes.trips.median()
-	measured := p.roundTurns.count >= sizedRounds && trip >= farTripTurns
-	return measured && p.roundTurns.highest() <= promptTurns+trip && p.roundsAreEnding()
+	return p.sizes.trips.median() >= farTripTurns && p.quorumIsPrompt()
 }
 
 // MissesDeadline reports whether one of the node's own blocks, which holds so many transfers, should be dropped because its

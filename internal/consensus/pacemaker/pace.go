@@ -87,7 +87,7 @@ func (p *Pacemaker) PaceTurns(parent *Block) beacon.Turn {
 		return OpenerGapTurns
 	}
 	turns := p.pace.turns
-	if p.slackTurns() > 0 {
+	if p.slackTurns() > 0 || p.slack.pressed > 0 {
 		turns = OpenerGapTurns
 	}
 	return min(turns, cmp.Or(p.pace.allowed.median, turns))

@@ -108,7 +108,7 @@ func (p *Pacemaker) NoteNotarized(b *Block) {
 	}
 	// A block that was made early waits for its parent's round to end.
 	began := max(b.turn, p.raisedIn)
-	anyway := 2*s.trips.median() + p.slack.stalled + patience(p.chain.UnfinalizedRounds())
+	anyway := 2*s.trips.median() + max(p.slack.stalled, p.slack.pressed) + patience(p.chain.UnfinalizedRounds())
 	s.note(b, p.clock.TurnStartMs(p.turn)-p.clock.TurnStartMs(min(began+anyway, p.turn)), began > b.turn)
 }
 

@@ -14,6 +14,9 @@ import "github.com/larchmont-pay/larchmont/protocol/beacon"
 //
 // Lost packets make every block late too, so a node has slack as well while most of its links stall. A proposer can
 // stall only its own.
+//
+// A lack of processor time holds up every message too. Without slack for that, backups would race with proposers who are still at
+// the terminal block, and every round would pass for overdue. But it is the node's own, so a prompt quorum overrules it.
 const (
 	// slackPayloads is how many recent payloads the slack goes by.
 	slackPayloads = 4
@@ -25,6 +28,8 @@ const (
 	workTurns = 2
 	// stallsPerWindow allows for one on the way of a block's transfers, and one on the block's own.
 	stallsPerWindow = 2
+	// pressedStallMs is the stall that a lack of processor time counts as.
+	pressedStallMs = 500
 	// SlackTurnsMax keeps a proposer that has died from stalling a busy network.
 	SlackTurnsMax = 12
 )
@@ -34,14 +39,32 @@ type slack struct {
 	turns    [slackPayloads]beacon.Turn
 	payloads int
 	stalled  beacon.Turn // What the links call for.
+	pressed  beacon.Turn // What full processors do.
 	// lastTookMs is for the [pace].
 	lastTookMs uint64
 }
 
 // NoteStalledLinks is told how long lost packets have lately held up most of the node's links. It holds until the next.
-func (p *Pacemaker) NoteStalledLinks(ms uint64) {
+func (p *Pacemaker) NoteStalledLinks(ms uint64) { p.slack.stalled = p.turnsForStall(ms) }
+
+// NotePressure is told whether the node is short of processor time. It holds until the next.
+func (p *Pacemaker) NotePressure(pressed bool) {
+	if p.slack.pressed = 0; pressed {
+		p.slack.pressed = p.turnsForStall(pressedStallMs)
+	}
+}
+
+func (p *Pacemaker) turnsForStall(ms uint64) beacon.Turn {
 	slotMs := p.clock.SlotMs
-	p.slack.stalled = min(beacon.Turn(stallsPerWindow*min(ms, slotMs)*beacon.TurnsPerSlot/slotMs), SlackTurnsMax)
+	return min(beacon.Turn(stallsPerWindow*min(ms, slotMs)*beacon.TurnsPerSlot/slotMs), SlackTurnsMax)
+}
+
+// heldUpTurns is the part of the slack that is for the delay of messages.
+func (p *Pacemaker) heldUpTurns() beacon.Turn {
+	if p.quorumIsPrompt() {
+		return p.slack.stalled
+	}
+	return max(p.slack.stalled, p.slack.pressed)
 }
 
 // NoteExecution is told how long the engine took to find a payload valid.
@@ -63,5 +86,5 @@ func (p *Pacemaker) slackTurns() beacon.Turn {
 	for _, turns := range p.slack.turns {
 		slowest, second = max(slowest, turns), max(second, min(slowest, turns))
 	}
-	return max(second, p.slack.stalled)
+	return max(second, p.heldUpTurns())
 }

@@ -36,8 +36,8 @@ type Candidates func(timeMs uint64) iter.Seq2[wire.Hash, *ledger.Transfer]
 
 // Engine implements [engineapi.Engine].
 type Engine struct {
-	// StallMs, unless nil, gives [engineapi.Configuration.StallMs]. Set it before the first call.
-	StallMs func() uint64
+	// Delays, unless nil, gives those fields of [engineapi.Configuration]. Set it before the first call.
+	Delays func() (stallMs uint64, pressed bool)
 	// PeerAddress likewise gives [engineapi.Configuration.PeerAddress].
 	PeerAddress string
 	// Variant, unless nil, likewise gives [engineapi.Settings.Variant].
@@ -416,8 +416,8 @@ func (e *Engine) ExchangeConfiguration(ctx context.Context, theirs engineapi.Con
 		ChainID: e.chain.ChainID(), Threshold: rule.Threshold, TerminalHash: rule.Pinned, HandoffDigest: e.chain.Digest(),
 	}
 	ours.KnownVersion, ours.PeerAddress = ledger.NewestVersion, e.PeerAddress
-	if e.StallMs != nil {
-		ours.StallMs = e.StallMs()
+	if e.Delays != nil {
+		ours.StallMs, ours.Pressed = e.Delays()
 	}
 	at := time.Now()
 	if report.MadeAtMs != 0 {
