@@ -313,5 +313,6 @@ We had dropped the worst 44 of 172 by two trial loads. That hardly helps. In the
 2. The same again with the changes for speed: do they act on real links, and does every promise hold?
 3. Added after the second run: does [the remedy for the returning fifth](when-a-fifth-returns.md) bring the p99 under 6 s? And does every promise hold if half of the machines run `b180da5f`, which has neither tellers nor the new parity?
 4. Then `switch-day`, once, on 128 machines.
+5. Added after that: the third run's gap was a node's own pressure. Does its remedy bring the 400 under 6 s? The mixed network is played again beside it, since it was set up wrongly.
 
 The terms are those of the earlier runs: CUBIC, round trips of 420 to 460 ms on 400 nodes and 310 to 340 on 3,200, and the same rule for a void run. No machine is dropped beforehand.
