@@ -316,3 +316,98 @@ We had dropped the worst 44 of 172 by two trial loads. That hardly helps. In the
 5. Added after that: the third run's gap was a node's own pressure. Does its remedy bring the 400 under 6 s? The mixed network is played again beside it, since it was set up wrongly.
 
 The terms are those of the earlier runs: CUBIC, round trips of 420 to 460 ms on 400 nodes and 310 to 340 on 3,200, and the same rule for a void run. No machine is dropped beforehand.
+
+### 400 nodes, in packets of 1,500 bytes
+
+Each column is one run, on machines of its own, and none was void. Every promise held in all.
+
+| | [`fde65e69`](../docs/runs/switch-day-400-fde65e69-small-packets.json) | [`599bd686`](../docs/runs/switch-day-400-599bd686-small-packets.json) | [`2df4a46f`](../docs/runs/switch-day-400-2df4a46f-small-packets.json) | @E_LINK@ |
+|---|---|---|---|---|
+| What it adds | [Dead proposers](bugs/tail-1-dead-ranks-cost-a-second-each.md) | [Tellers](tellers.md), [carrying down](carrying-down.md), [returners](returners.md), a cheaper node | [The returning fifth](when-a-fifth-returns.md) | [A node's own pressure](bugs/pressure-doubled-a-dead-ranks-window.md) |
+| The wait: p50; p99, s | 4.09; **6.95** | 3.36; **6.57** | 3.18; **7.48** | @E_WAIT@ |
+| p99 as the fifth dies (30 to 90 s); as it returns (90 to 120) | 7.2; 6.9 | 4.7; 7.4 | 7.5; 5.2 | @E_SPANS@ |
+| From a block's turn to the median vote; to the median receipt, with a fifth down, ms | 1,075; 2,825 | 605; 1,965 | 547; 1,844 | @E_VOTE@ |
+| The slowest returner, s | 56 | 21 | 21 | @E_RET@ |
+| The median node after the handoff, in cores | 0.138 | 0.138 | 0.116 | @E_CORES@ |
+| Lost to the hosts: the median machine; the worst | 2; 19.6% | 3; 17% | 7; 11% | @E_STEAL@ |
+
+- **In the first, most blocks lost a whole round trip,** waiting 460 ms for transfers that parity should have given. A block and its parity did not fit TCP's first window, which packets of 60,000 bytes had hidden.
+- **In the second the p99 was the return.** Returners took back their duties and their places in the relay before they could do them.
+- **In the third it was one gap of 4.75 s,** with only two dead ranks. The log of slow blocks showed that, and it led to the cause: a backup on a busy machine gave each dead rank 2 s.
+  That block then had 4,123 transfers, and was heard after 1.5 s, since its 29 KB take two more round trips on cold connections.
+  The first run had such a window too. It may also have been part of the gap of 3.7 s at `04ccd864`, whose logs cannot show it.
+@E_TEXT@
+**The first mixed network finalized nothing, and that was our mistake.** We gave `--release` to half of the machines only. It changes the beacon genesis, so the halves were two networks, which banned each other.
+@N_TEXT@
+
+### 3,200 nodes: `1ae70e0a`
+
+**[It passed](../docs/runs/switch-day-1ae70e0a.json), with every promise and three terminal blocks, and it is the first run at this size that is not void.** The median machine lost 1.3% of its time to its host, and the worst 19%.
+At `04ccd864` those were 9 and 63%, so this is no controlled pair, and some of the gain is the machines'. Packets were of up to 60,000 bytes, as before. It lacks the remedy for a node's own pressure.
+
+| | Took | At `04ccd864` | Limit | Ratio |
+|---|---|---|---|---|
+| The typical transfer | 2.79 s | 3.58 | 1.1 s | 2.5 |
+| **The slowest 1%** | **4.30 s** | 8.19 | 1.3 s | 3.3 |
+| From the terminal block to the first receipt | 2.12 s | 2.30 | 0.8 s | 2.7 |
+| The slowest returner | 24 s | 58 | | |
+| The median node after the handoff, in cores | 0.122 | 0.119 | | |
+| The median node; the largest, MB | 437; **630** | 402; 549 | | |
+
+| Phase, ms | Half | 90% | The last |
+|---|---|---|---|
+| *From the terminal block* | | | |
+| Names it | 789 | 1,207 | 1,689 |
+| Has executed the first payload, which was signed at 697, and votes | 1,218 | 1,339 | 1,789 |
+| Votes to finalize it | 1,697 | 1,860 | 2,944 |
+| Says that the handoff has settled | 2,601 | 2,914 | 5,605 |
+| *From the turn of the median block, 30 to 90 s later. Its median transfer was sent 1,092 before* | | | |
+| Has executed it, which was signed at 17, and votes | 488 | 580 | 917 |
+| Votes to finalize it | 1,004 | 1,041 | 1,166 |
+| Clients have their receipts: half, and 99% | 1,608 | | 1,769 |
+
+| Seconds from the terminal block | Wait: p50; p99, s | Computing: engine; consensus | Kernel and links | Disk | Lost to the host | Idle, waiting for messages | Time with a task queued for a processor |
+|---|---|---|---|---|---|---|---|
+| −30 to 0, mining | | 21; 10% | 24% | 0.7% | 2% | 49% | 29% |
+| 0 to 10, the switch, and 256 engines return | 3.1; 4.4 | 27; 12% | 32% | 0.8% | 2% | 32% | 46% |
+| 10 to 30 | 2.8; 4.1 | 24; 13% | 27% | 0.9% | 2% | 41% | 38% |
+| 30 to 90, a fifth of the stake is down | 2.8; **4.5** | 18; 10% | 22% | 0.8% | 2% | 55% | 25% |
+| 90 to 120, it returns | 2.7; 3.9 | 22; 15% | 27% | 0.8% | 2% | 40% | 39% |
+| 120 to 150 | 2.6; 3.5 | 22; 14% | 26% | 0.9% | 2% | 43% | 36% |
+
+Tellers' sums made 65% of all the certificates that nodes took in. One node of the 3,200 passed 600 MB, and the next had 591.
+
+**Why the last were last.** A tenth of the machines cast 31 to 36% of the last votes. They were the busiest, with 16 to 41% of their time idle.
+Half of the slowest transfers in our sample were sent in the 4 s after the kill, which had two gaps of 1.75 s, as a dead first rank leaves. That is the simulation's median kill, and one in ten has a gap of 2.25 s or more.
+Many others had first met a node that was syncing or down.
+
+### What stands in the way of twice the limit
+
+Twice the limit is 2.6 s, and the p99 of the calmest span is 3.5. Machines still mostly wait.
+
+- **A transfer makes ten crossings, where six would do:** one to its node, two to the proposer, two in its block, two for each vote, and one back. They are 1.6 s. Fewer would need every host to talk to every other.
+- **It waits up to 750 ms for a block.** A round takes 455 to 560 ms here, so blocks every 500 would queue. With the crossings that is a floor of 2.4 s for the p99.
+- **The median transfer is sent 1,092 ms before its block's turn,** where three crossings and half of a gap are 860. The lab's merchants begin about a third of their posts with a handshake, which is 120 of the rest.
+- **A block takes 470 ms to its median vote,** and each vote 450 to 520, where two crossings take 325. That is queues for processors, at 25 nodes to a machine, and the quorum's slowest members.
+- **A dead first rank costs a second,** and each kill has a few.
+
+## On one quiet machine
+
+`b180da5f` and the new code took turns on 32 cores, in two benchmarks. Each one's scenarios ran side by side, on cores of their own. No promise broke.
+
+| p99, s | `b180da5f` | `ca1d697c`, before this work | `b180da5f` | `204bc044` |
+|---|---|---|---|---|
+| `ordinary-day` | 3.36, 3.34, 3.36 | 3.36, 3.37, 3.36 | 5.53†, 3.38, 3.34 | 3.38, **4.66**, 3.36 |
+| Its median node, in cores | 0.072, 0.072, 0.071 | 0.076, 0.083, 0.091 | 0.073, 0.076, 0.074 | 0.076, 0.076, 0.073 |
+| `peak` | 3.48, 3.47, 3.50 | 3.48, 3.48, 3.50 | | |
+| Its median node | 0.138, 0.135, 0.127 | 0.145, 0.155, 0.169 | | |
+| `tight-handoff` | | | 11.27†, 8.36, 7.43 | 9.15, 7.24, 7.01 |
+| Its median node | | | 0.113, 0.105, 0.105 | 0.106, 0.103, 0.102 |
+| `one-core` | | | 44.2†, 28.4, 13.3 | 12.0, 14.4, 7.7 |
+| Its largest node, MB | | | 783, 830, 821 | 609, 616, 613 |
+
+† The host withheld about 1% of that run's time, which is over ten times the others' in its benchmark.
+
+- **`tight-handoff` is at 0.87 of the release, where 0.7 was wanted.** Its median is 5.0 s, and [execution is under 0.2 of that](a-cheaper-engine.md). The rest is messages that queue for full processors.
+- **`ordinary-day`'s 4.66 s was its handoff,** whose first receipt took 4.7 s in place of 2.8. Afterwards its p99 was 3.38. That run's record was not kept, so we do not know why, or whether the new code is to blame.
+- **`one-core` misses both of its musts,** by 2 s at the median and by 16 MB.
