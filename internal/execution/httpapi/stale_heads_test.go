@@ -7,9 +7,12 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
+	"github.com/larchmont-pay/larchmont/internal/execution/chain/builder"
 	"github.com/larchmont-pay/larchmont/internal/execution/engine"
+	"github.com/larchmont-pay/larchmont/internal/execution/work"
 	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/internal/readiness"
+	"github.com/larchmont-pay/larchmont/protocol/ledger"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 	"github.com/larchmont-pay/larchmont/protocol/wire"
 )
@@ -66,6 +69,36 @@ func TestANodeThatStartsOnASlowClockRefusesAnOldHead(t *testing.T) {
 				n.follow(blockMs, trueAgeMs-slowByMs)
 				for _, path := range []string{"/v1/blocks/head", accountPath(shop) + "?at=head", "/v1/blocks/finalized", byID(id), byID(wire.Hash{1})} {
 					n.get(path).wantProblem(503, rest.CodeSyncing)
+				}
+			})
+		})
+	}
+}
+
+// handOffAfter mines blocks that each come so long after their dates, and then takes the first payload after another such lag.
+func (n *node) handOffAfter(minedLagMs, payloadLagMs int64) {
+	for n.Chain.Status().Terminal == nil {
+		madeMs := n.Chain.Head().TimeMs + blockMs
+		block, err := n.Chain.Build(builder.Request{Kind: ledger.KindWork, Parent: n.head(), TimeMs: madeMs, FeeAccount: maker})
+		n.check(err)
+		work.Search(&block.Header, 1<<32)
+		n.nowMs.Store(uint64(int64(madeMs) + minedLagMs))
+		n.check(n.Chain.Import(block))
+		n.choose(engineapi.ForkChoice{})
+	}
+	n.follow(blockMs, payloadLagMs)
+}
+
+// Blocks that miners date ahead look just as they do on a slow clock. Only peers' times tell the two apart.
+func TestMinedBlocksThatAreDatedAheadShortenNoPayloadsLifeUnlessTheClockIsSlow(t *testing.T) {
+	for slowByMs, want := range map[int64]int{0: 200, 1500: 503} {
+		t.Run(fmt.Sprint(slowByMs), func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				n := workNode(t, nil)
+				n.hearPeersAhead(slowByMs)
+				n.handOffAfter(-1500, 1400)
+				if got := n.get("/v1/blocks/head"); got.status != want {
+					t.Errorf("got %s", got.body)
 				}
 			})
 		})

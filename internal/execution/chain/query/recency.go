@@ -67,6 +67,11 @@ func (a *arrivals) note(old, next *Ledger, now clock.Reading) {
 		push(&a.lags, a.headLag)
 		rise = max(rise, a.steadyLag()-a.usualLag)
 		a.usualLag, a.learned = max(-clock.Tolerance, min(a.headLag, a.usualLag+rise)), a.learned+rise
+		if next.Head.Header.Kind != ledger.KindStaked {
+			// A miner may date its block ahead, and a node may start before the genesis. Neither shows that the clock is slow.
+			a.usualLag = max(0, a.usualLag)
+			a.learned = a.usualLag
+		}
 		if next.Head.Header.Kind != ledger.KindStaked || a.headLag < a.paced(next, headAgeMax) {
 			a.lateFrom = time.Time{}
 		} else if a.lateFrom.IsZero() {
