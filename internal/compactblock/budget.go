@@ -21,6 +21,8 @@ import (
 const (
 	// flowingMin transfers in a timeout, or about 1 Mbit/s, show that the line may be full.
 	flowingMin = 2 * batchMax
+	// wastedMax transfers in a timeout, or about 0.5 Mbit/s, may come in vain before second requests stop.
+	wastedMax = batchMax
 	// yieldsFor is in units of the timeout.
 	yieldsFor = 4
 	// A block of which the mempool has all but one part in cheapShare costs far less to finish than it would in a range.
@@ -29,7 +31,7 @@ const (
 	usualTransferBytes = 180
 )
 
-// inflow is about how many new transfers peers have sent in the last timeout.
+// inflow is about how many transfers peers have sent in the last timeout.
 type inflow struct {
 	transfers float64
 	at        time.Time // When the last answer came.
@@ -39,9 +41,29 @@ func (f *inflow) left(timeout time.Duration, now time.Time) float64 {
 	return f.transfers * math.Exp(-now.Sub(f.at).Seconds()/timeout.Seconds())
 }
 
+func (f *inflow) add(count int, timeout time.Duration, now time.Time) {
+	*f = inflow{transfers: f.left(timeout, now) + float64(count), at: now}
+}
+
+// noteWaste is told of transfers that an answer brought in vain. No more count than were asked for. Nor do those of the block's
+// sender, who is asked first, and could otherwise stop the hedge against itself. It requires mu.
+func (x *Exchange) noteWaste(from p2p.PeerID, e *entry, count int, now time.Time) {
+	if asked := e.plan.asked[from]; from != e.sender {
+		count = min(count, len(asked.places)-asked.wasted)
+		asked.wasted += count
+		x.waste.add(count, x.config.Timeout, now)
+	}
+}
+
+// isWasteful reports whether answers have lately brought much that had come anyway. On long links second requests leave before
+// the first answer can be back. Their copies then make the relay late, so that the next block lacks more. It requires mu.
+func (x *Exchange) isWasteful(now time.Time) bool {
+	return x.waste.left(x.config.Timeout, now) >= wastedMax
+}
+
 // noteInflow requires mu.
 func (x *Exchange) noteInflow(from p2p.PeerID, e *entry, count int, now time.Time) {
-	x.inflow = inflow{transfers: x.inflow.left(x.config.Timeout, now) + float64(count), at: now}
+	x.inflow.add(count, x.config.Timeout, now)
 	for _, newer := range x.cached {
 		if asked := newer.plan.asked[from]; asked != nil && !asked.answered && e.timeMs < newer.timeMs && x.mayHoldUp(e, now) {
 			newer.plan.queued(asked, count, now)
@@ -81,7 +103,8 @@ func (x *Exchange) allowance(e *entry, hasRoom bool, now time.Time) (asks, hedge
 			ahead += older.missing
 		}
 	}
-	return flow == 0 || ahead < flow || e.missing <= batchMax, flow == 0 || !x.isCrowded(now) && ahead == 0
+	hasSlack := flow == 0 || !x.isCrowded(now) && ahead == 0
+	return flow == 0 || ahead < flow || e.missing <= batchMax, hasSlack && !x.isWasteful(now)
 }
 
 // isAdvancing requires mu.
@@ -102,7 +125,8 @@ func (x *Exchange) Flowing(block wire.Hash) bool {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	now := time.Now()
-	return x.flow(now) > 0 && slices.ContainsFunc(x.cached, func(e *entry) bool {
+	isBusy := x.flow(now) > 0 || x.isWasteful(now)
+	return isBusy && slices.ContainsFunc(x.cached, func(e *entry) bool {
 		return e.block == block && x.mayHoldUp(e, now) && slices.ContainsFunc(x.cached, func(other *entry) bool {
 			return other.timeMs <= e.timeMs && x.isAdvancing(other, now)
 		})

@@ -17,6 +17,7 @@
 //   - Only a transfer with the right short id is taken, and only a body with the right hash is returned or kept.
 //   - An engine that is absent delays nothing. One that is slow delays the block by [Config.Timeout] at most, and a peer
 //     that is silent or lies delays its share by as much. Others are asked after a third of that, if little is missing or they have sent their own.
+//     While answers keep coming twice, they are asked so early only for 32 transfers or fewer (budget.go).
 //   - A block that cannot be reconstructed costs a bounded number of looks and questions, and is then
 //     forgotten. One that gains 340 transfers a second is never given up. At most blocksMax are held at once.
 //   - A peer is sent no more than twice a block's transfers, however often it asks. A host that is
@@ -38,7 +39,8 @@
 //     lacks over a thousand. A payer can arrange that, by paying for transfers that it gives only to the proposer.
 //   - If mempools differed for good, every block would come late. Finality would go on, but a backlog at 20 Mbit/s would not clear.
 //   - A proposer can give its transfers, or its true short ids, to only some nodes. The rest fetch the block once it is certified or built on.
-//     By sending them 700 transfers a second it can put that off for 6 s, and with it the questions for later blocks that lack over 512.
+//     By sending them 700 transfers a second, or half of that in vain through other peers, it can put that off for 6 s,
+//     and with it the questions for later blocks that lack over 512.
 //   - A peer can find a transfer with a wanted short id of a full block in about 2^34 hashes. The block is then fetched whole.
 //   - Peers in ten subnets that copy a work block under false short ids can crowd it out. It is then fetched whole, and not relayed.
 package compactblock

@@ -84,7 +84,8 @@ type Exchange struct {
 	mu     sync.Mutex // Guards what follows, and all that it points to.
 	cached []*entry
 	early  []*heardPart // The oldest first.
-	inflow inflow
+	// inflow counts the transfers that were new, and waste those that came in vain.
+	inflow, waste inflow
 }
 
 // An entry is a block that is being reconstructed, or was lately.
@@ -406,8 +407,13 @@ func (x *Exchange) receiveAnswer(from p2p.PeerID, message []byte) error {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	for _, e := range x.cached {
-		if asked := e.plan.asked[from]; e.block == a.Block && asked != nil && e.missing > 0 {
-			brought, now := e.take(a.Transfers), time.Now()
+		switch asked, now := e.plan.asked[from], time.Now(); {
+		case e.block != a.Block || asked == nil:
+		case e.missing == 0:
+			x.noteWaste(from, e, len(a.Transfers), now)
+		default:
+			brought := e.take(a.Transfers)
+			x.noteWaste(from, e, len(a.Transfers)-brought, now)
 			e.plan.heard(asked, brought, now)
 			x.noteInflow(from, e, brought, now)
 			if x.gained(e, brought, x.metrics.fromPeers); e.missing == 0 {

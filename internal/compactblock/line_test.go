@@ -22,6 +22,10 @@ const roundTrip = 600 * time.Millisecond
 
 // distant returns nodes with empty mempools, a round trip apart, on lines of one width.
 func distant(t *testing.T, count int, bitsPerSecond uint64, prepare ...func(int, *node)) []*node {
+	return distantBy(t, count, bitsPerSecond, roundTrip, prepare...)
+}
+
+func distantBy(t *testing.T, count int, bitsPerSecond uint64, roundTrip time.Duration, prepare ...func(int, *node)) []*node {
 	address := func(i int) string { return fmt.Sprintf("127.0.0.1:%d", 1000+i) }
 	layout := link.Layout{Nodes: map[string]int{}, BitsPerSecond: bitsPerSecond, Delays: link.Range{Min: roundTrip / 2, Max: roundTrip / 2}}
 	for i := range count {
@@ -41,6 +45,20 @@ func sent(nodes ...*node) (count int) {
 	for _, n := range nodes {
 		n.mu.Lock()
 		for _, e := range n.cached {
+			for _, a := range e.askers {
+				count += a.sent
+			}
+		}
+		n.mu.Unlock()
+	}
+	return count
+}
+
+// sentOf is [sent] for one block.
+func sentOf(block *ledger.Block, nodes ...*node) (count int) {
+	for _, n := range nodes {
+		n.mu.Lock()
+		if e := n.fullest(block.Header.Hash()); e != nil {
 			for _, a := range e.askers {
 				count += a.sent
 			}
@@ -141,6 +159,43 @@ func TestNoSecondCopyIsAskedForWhileAnswersAreComing(t *testing.T) {
 			t.Errorf("the blocks were sent %.2f times", copies)
 		}
 	})
+}
+
+// A node whose relay is late lacks a few hundred transfers of every block. On these links it could hedge two or three
+// times before any answer is back.
+func TestSecondRequestsThatKeepBringingCopiesStop(t *testing.T) {
+	for _, trip := range []time.Duration{2 * roundTrip, 3 * roundTrip} {
+		t.Run(trip.String(), func(t *testing.T) {
+			p2ptest.Bubble(t, func(t *testing.T) {
+				if copies := fillMany(t, trip); copies > 3 {
+					t.Errorf("the blocks were sent %.1f times", copies)
+				}
+			})
+		})
+	}
+}
+
+// fillMany has a node fill small blocks that come at the chain's pace, and returns how many times over they were sent.
+func fillMany(t *testing.T, trip time.Duration) (copies float64) {
+	const blocks, transfers = 40, 300
+	nodes := distantBy(t, 9, 12e6, trip)
+	var fills sync.WaitGroup
+	var count atomic.Int64
+	for i := range blocks {
+		block := blockOf(transfers + i)
+		for _, n := range nodes[1:] {
+			n.Offer(block)
+		}
+		finish := nodes[0].begin(block, nodes[1+i%8])
+		fills.Go(func() {
+			mustFill(t, finish, block)
+			time.Sleep(trip)
+			count.Add(int64(sentOf(block, nodes...)))
+		})
+		time.Sleep(750 * time.Millisecond)
+	}
+	fills.Wait()
+	return float64(count.Load()) / (blocks * (transfers + blocks/2))
 }
 
 func TestOnALineThatIsSlowerThanTheChainEveryBlockComesAndTheOldestFirst(t *testing.T) {

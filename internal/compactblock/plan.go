@@ -39,7 +39,8 @@ type batch struct {
 	// It is expected until dueAt, which answers put off.
 	askedAt, dueAt time.Time
 	answered       bool
-	brought        int
+	// Of its answers' transfers, so many were new and so many had come already.
+	brought, wasted int
 	// proven says that its peer had delivered a batch before, and doubted that it had left one unanswered.
 	proven, doubted bool
 }
