@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchmont-pay/larchmont/internal/knownissue"
 	"github.com/larchmont-pay/larchmont/internal/lab/link"
 	"github.com/larchmont-pay/larchmont/internal/platform/datagram"
 )
@@ -88,6 +89,24 @@ func TestALossyLinkWithJitterOfItsOwnIsProtectedAndStaysSo(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Each spike is far beyond the link's mean delay, and so passes for a queue that may have dropped the packets.
+func TestKnownIssueALossyLinkWhoseDelayHasSpikesStaysOnTCP(t *testing.T) {
+	play(t, func(w *world) {
+		a, b := w.newHost(), w.newHost()
+		near, far := w.connect(a, b)
+		spikes, loses := holdUp(5), dropEvery(20)
+		a.do(spikes)
+		w.talk(near, far, 3000, 20*time.Second)
+		w.loseOnTCP(0.3, b)
+		a.do(func(d []byte, send func([]byte)) { loses(d, func(d []byte) { spikes(d, send) }) })
+		var symptom error
+		if slowest := slices.Max(w.talk(near, far, 3000, time.Minute)[200:]); slowest > time.Second {
+			symptom = fmt.Errorf("after 10 s of loss a message took %v", slowest)
+		}
+		knownissue.Shows(w, symptom)
+	})
 }
 
 func TestALossJustAfterAQueueOnAnotherLinkProtectsNothing(t *testing.T) {
