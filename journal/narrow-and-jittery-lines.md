@@ -75,3 +75,5 @@ The next gap is now repeated as soon as the last is acknowledged, which gave 5.6
 
 - A pull goes to more announcers every 0.4 s, which is less than these round trips, and each answer grafts. So a late transfer can cost several copies. We saw up to 4,500 pulls a second among the nine nodes, and did not change that.
 - A datagram that 64 others have overtaken is refused, so a large burst under reordering waits for a timeout.
+
+## A second look

@@ -167,16 +167,17 @@ func TestSecondRequestsThatKeepBringingCopiesStop(t *testing.T) {
 	for _, trip := range []time.Duration{2 * roundTrip, 3 * roundTrip} {
 		t.Run(trip.String(), func(t *testing.T) {
 			p2ptest.Bubble(t, func(t *testing.T) {
-				if copies := fillMany(t, trip); copies > 3 {
-					t.Errorf("the blocks were sent %.1f times", copies)
+				if copies, putOff := fillMany(t, trip); copies > 3 || !putOff {
+					t.Errorf("the blocks were sent %.1f times, and the fetch of a whole one was put off: %t", copies, putOff)
 				}
 			})
 		})
 	}
 }
 
-// fillMany has a node fill small blocks that come at the chain's pace, and returns how many times over they were sent.
-func fillMany(t *testing.T, trip time.Duration) (copies float64) {
+// fillMany has a node fill small blocks that come at the chain's pace, and returns how many times over they were sent, and whether
+// the line ever counted as busy.
+func fillMany(t *testing.T, trip time.Duration) (copies float64, putOff bool) {
 	const blocks, transfers = 40, 300
 	nodes := distantBy(t, 9, 12e6, trip)
 	var fills sync.WaitGroup
@@ -193,9 +194,10 @@ func fillMany(t *testing.T, trip time.Duration) (copies float64) {
 			count.Add(int64(sentOf(block, nodes...)))
 		})
 		time.Sleep(750 * time.Millisecond)
+		putOff = putOff || nodes[0].Flowing(block.Header.Hash())
 	}
 	fills.Wait()
-	return float64(count.Load()) / (blocks * (transfers + blocks/2))
+	return float64(count.Load()) / (blocks * (transfers + blocks/2)), putOff
 }
 
 func TestOnALineThatIsSlowerThanTheChainEveryBlockComesAndTheOldestFirst(t *testing.T) {

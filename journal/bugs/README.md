@@ -157,6 +157,8 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [A node that restarted under load said `syncing` until the load ended](overload-1-a-returner-never-served.md)
 - [Finality stopped with all stake up, while few nodes held a backlog](overload-2-finality-stopped-after-a-flood.md)
 - [On 12 Mbit/s a paused node did not come back](overload-3-a-paused-node-on-a-narrow-line.md)
+- [Every node said `syncing` for up to 17 s after the handoff](heads-a-block-dated-ahead-made-payloads-seem-late.md)
+- [Spikes of delay keep a lossy link on TCP (open)](datagrams-spikes-of-delay.md)
 - [Jitter on a node's own line turned its datagrams off](datagrams-jitter-on-a-nodes-own-line.md)
 - [One peer's jitter kept all of a host's links on TCP](datagrams-one-peers-jitter.md)
 - [A link could keep to the worse of its two carriers](datagrams-slower-than-tcp.md)
