@@ -77,3 +77,39 @@ The next gap is now repeated as soon as the last is acknowledged, which gave 5.6
 - A datagram that 64 others have overtaken is refused, so a large burst under reordering waits for a timeout.
 
 ## A second look
+
+We logged each process's bytes by protocol, and its reasons, every 2 s (`experiments/narrow/trace.patch`). Virtual time has no CUBIC, and there the node was back on 12 Mbit/s in 12 to 17 s.
+So we narrowed the lines until it failed, which it did at 8 Mbit/s.
+
+**The suspect was innocent.** A pause of 14 s leaves a gap of about 20 s, and a node is far behind only from 24. A node that was paused before any payload was final had one final 7 s after its return, from its first range.
+
+**The first payload was not late.** It was final after 2 to 6 s, but [every node then said `syncing`](bugs/heads-a-block-dated-ahead-made-payloads-seem-late.md), and so did not tell the lab.
+On lines of 6 Mbit/s the lab saw it after 10 and 11 s, and with the fix after 4 and 4. A node that was paused in that time had the same handicap when it came back.
+
+**The copies were those of blocks, more than of pulls.** While a returner's relay is late, it lacks a few hundred transfers of each block. It hedged every 0.5 s, so it had asked all eight peers before the first answer was back.
+That took up to 450 KB a second for 30 that it needed, and whole blocks took up to 400 more. The budget counted only transfers that were new, so it saw an idle line. It now counts those that come in vain too, and while there are many it makes no second request.
+
+| Copies of a block that lacks 300, at a round trip of | 1.2 s | 1.8 s |
+|---|---|---|
+| Before | 5.1 | 7.5 |
+| **No hedge while answers come in vain** | 2.3 | 2.3 |
+| And two timeouts for each question meanwhile | 2.2 | 2.9, 3.1 |
+
+The price is that a silent sender may delay a block by 1.5 s in place of 0.5, for a few seconds after copies have come, if over 32 transfers are missing.
+
+| Whole nodes in virtual time: serves after, s | 9 Mbit/s | 8 Mbit/s | 7, without datagrams | 6, without |
+|---|---|---|---|---|
+| Before | 23 | Not in 46 | 38, and then fell back† | Not in 46† |
+| With both fixes | 24 | 38, 33 | 27‡ | Not in 46‡ |
+
+† With the first fix. ‡ With an earlier form of the second. These runs overstate a narrow line, since the lab gives each small write a whole turn on a line that is full, and lets datagrams pass those that wait.
+
+**Pulls stay as they are.** A late relay makes a node pull from every announcer, each of which then pushes that origin for some seconds. That doubled the relay's bytes for about 8 s after a return. Each remedy cost more elsewhere, in one run of `simulate transfers --nodes 200 --rate 500` each.
+
+| To a pool, p99, ms; pulled, % | A fifth dies | Three tenths are starved, on long links |
+|---|---|---|
+| **As it stands** | 1,200; 2.5 | 3,740; 2.3 |
+| A pull grafts nothing (`no-graft.patch`) | 1,585; 6.6 | |
+| A graft is undone if a push came first (`undo-vain-grafts.patch`) | 1,250; 3.1 | 3,805; 5.2 |
+
+With one eager peer for a node that is behind (`one-eager.patch`), the node was not back on 7 Mbit/s in two runs of two, and in one of two with no grafts as well. We did not try longer waits between pulls, since the first pulls already go to every announcer in turn.
