@@ -31,7 +31,7 @@ Each row adds to the one above. Returns are timed to within 5 s, and the later e
 One run a row cannot tell the middle rows apart. Each was made for something that a trace showed, and the traces show it gone.
 In the run of 46 s one connection had outlived the pause, so the node did not know that it was returning. In that of 43 s, and in those of 29 to 36, datagrams began in the overflow.
 
-**The script's failure was not traced.** In all three of its runs other tests shared the cores, at idle priority. In that one the whole network was slow, with waits of 4 to 6 s, and the pause began before any payload was final.
+**The script's failure was not traced** at first; see [a second look](#a-second-look). In all three of its runs other tests shared the cores, at idle priority. In that one the whole network was slow, with waits of 4 to 6 s, and the pause began before any payload was final.
 The engine then ignores the word that it is far behind, which is a suspect. The first payload was final after 10, 17 and 17 s in those runs. On four cores it took 4 to 21 s with these changes, and 4 and 9 s in two runs without them.
 
 **How a sender knows.** The trial of the last attempt went by a peer's silence, but a sound peer may have nothing to say. An age limit on the stream's queue would act too late, since yamux and the kernel take ten seconds' worth first.
@@ -103,6 +103,10 @@ The price is that a silent sender may delay a block by 1.5 s in place of 0.5, fo
 | With both fixes | 24 | 38, 33 | 27‡ | Not in 46‡ |
 
 † With the first fix. ‡ With an earlier form of the second. These runs overstate a narrow line, since the lab gives each small write a whole turn on a line that is full, and lets datagrams pass those that wait.
+
+**On real TCP, by the bug's script,** with both fixes and the trace, the node served after 20, 27, 34, 28, 33 and 36 s. Other work shared the cores in the second and third runs. The lab saw the first payload final after 4 to 8 s, where it had been 10 to 17.
+The two fixes were not timed apart there, nor in turn with the older code, which had failed in three runs of eight. None of those failures was traced, so that these were their causes is an inference.
+In the run of 34 s, ranges came at only about 200 KB a second for their first 12 s, though the line was half empty, and then rose to 1,000. We suspect that CUBIC left slow start early. That is what now stands in the way of 15 s.
 
 **Pulls stay as they are.** A late relay makes a node pull from every announcer, each of which then pushes that origin for some seconds. That doubled the relay's bytes for about 8 s after a return. Each remedy cost more elsewhere, in one run of `simulate transfers --nodes 200 --rate 500` each.
 

@@ -3,10 +3,11 @@
 **Found** by a model that tested overloads. At 1,000 payments a second, a node that was paused for 14 s said `syncing` for as long as the load lasted, which broke `labelled`. Once a node did so with no fault.
 
 **Cause.** Its links were all new, so each flooded it and it flooded each. What did not fit waited in the kernel, came after its block, and took the line from the blocks. Datagrams then took the overflow for loss, and added to it.
+And while its relay was late, it fetched what each block lacked five to seven times over.
 
-**Fix.** A link with a backlog is relayed nothing. A new upstream peer begins lazy. A returner counts as behind until it has settled at the head. A stall just after a queue begins no datagrams. [The measurements](../narrow-and-jittery-lines.md).
+**Fix.** A link with a backlog is relayed nothing. A new upstream peer begins lazy. A returner counts as behind until it has settled at the head. A stall just after a queue begins no datagrams. Second requests stop while answers come in vain. [The measurements](../narrow-and-jittery-lines.md).
 
-**Tests.** `TestNoQueueOfOldTransfersBuildsUpForAPeerWhoseLineStalls`, `TestANodeThatLostEveryPeerHearsOnlyTwoUntilItIsAtTheHead` and `TestAStallThatOutlastsTheQueueWhichCausedItProtectsNothing` failed without their fixes.
+**Tests.** `TestNoQueueOfOldTransfersBuildsUpForAPeerWhoseLineStalls`, `TestANodeThatLostEveryPeerHearsOnlyTwoUntilItIsAtTheHead`, `TestSecondRequestsThatKeepBringingCopiesStop` and `TestAStallThatOutlastsTheQueueWhichCausedItProtectsNothing` failed without their fixes.
 Package plumtree tests each rule, and `scenarios/lossy/pause-on-a-narrow-line.toml` plays the whole, as root.
 
-**What is left.** With two busy cores for nine nodes, it was not back within 45 s in one run of three.
+**What is left.** It is back after 20 to 36 s, in six runs of six, where the aim was 15.
