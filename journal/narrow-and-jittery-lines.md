@@ -31,7 +31,7 @@ Each row adds to the one above. Returns are timed to within 5 s, and the later e
 One run a row cannot tell the middle rows apart. Each was made for something that a trace showed, and the traces show it gone.
 In the run of 46 s one connection had outlived the pause, so the node did not know that it was returning. In that of 43 s, and in those of 29 to 36, datagrams began in the overflow.
 
-**The script's failure was not traced.** In all three of its runs other tests shared the cores, at idle priority. In that one the whole network was slow, with waits of 4 to 6 s, and the pause began before any payload was final.
+**The script's failure was not traced** at first; see [a second look](#a-second-look). In all three of its runs other tests shared the cores, at idle priority. In that one the whole network was slow, with waits of 4 to 6 s, and the pause began before any payload was final.
 The engine then ignores the word that it is far behind, which is a suspect. The first payload was final after 10, 17 and 17 s in those runs. On four cores it took 4 to 21 s with these changes, and 4 and 9 s in two runs without them.
 
 **How a sender knows.** The trial of the last attempt went by a peer's silence, but a sound peer may have nothing to say. An age limit on the stream's queue would act too late, since yamux and the kernel take ten seconds' worth first.
@@ -75,3 +75,45 @@ The next gap is now repeated as soon as the last is acknowledged, which gave 5.6
 
 - A pull goes to more announcers every 0.4 s, which is less than these round trips, and each answer grafts. So a late transfer can cost several copies. We saw up to 4,500 pulls a second among the nine nodes, and did not change that.
 - A datagram that 64 others have overtaken is refused, so a large burst under reordering waits for a timeout.
+
+## A second look
+
+We logged each process's bytes by protocol, and its reasons, every 2 s (`experiments/narrow/trace.patch`). Virtual time has no CUBIC, and there the node was back on 12 Mbit/s in 12 to 17 s.
+So we narrowed the lines until it failed, which it did at 8 Mbit/s.
+
+**The suspect was innocent.** A pause of 14 s leaves a gap of about 20 s, and a node is far behind only from 24. A node that was paused before any payload was final had one final 7 s after its return, from its first range.
+
+**The first payload was not late.** It was final after 2 to 6 s, but [every node then said `syncing`](bugs/heads-a-block-dated-ahead-made-payloads-seem-late.md), and so did not tell the lab.
+On lines of 6 Mbit/s the lab saw it after 10 and 11 s, and with the fix after 4 and 4. A node that was paused in that time had the same handicap when it came back.
+
+**The copies were those of blocks, more than of pulls.** While a returner's relay is late, it lacks a few hundred transfers of each block. It hedged every 0.5 s, so it had asked all eight peers before the first answer was back.
+That took up to 450 KB a second for 30 that it needed, and whole blocks took up to 400 more. The budget counted only transfers that were new, so it saw an idle line. It now counts those that come in vain too, and while there are many it makes no second request.
+
+| Copies of a block that lacks 300, at a round trip of | 1.2 s | 1.8 s |
+|---|---|---|
+| Before | 5.1 | 7.5 |
+| **No hedge while answers come in vain** | 2.3 | 2.3 |
+| And two timeouts for each question meanwhile | 2.2 | 2.9, 3.1 |
+
+The price is that a silent sender may delay a block by 1.5 s in place of 0.5, for a few seconds after copies have come, if over 32 transfers are missing.
+
+| Whole nodes in virtual time: serves after, s | 9 Mbit/s | 8 Mbit/s | 7, without datagrams | 6, without |
+|---|---|---|---|---|
+| Before | 23 | Not in 46 | 38, and then fell back† | Not in 46† |
+| With both fixes | 24 | 38, 33 | 27‡ | Not in 46‡ |
+
+† With the first fix. ‡ With an earlier form of the second. These runs overstate a narrow line, since the lab gives each small write a whole turn on a line that is full, and lets datagrams pass those that wait.
+
+**On real TCP, by the bug's script,** with both fixes and the trace, the node served after 20, 27, 34, 28, 33 and 36 s. Other work shared the cores in the second and third runs. The lab saw the first payload final after 4 to 8 s, where it had been 10 to 17.
+The two fixes were not timed apart there, nor in turn with the older code, which had failed in three runs of eight. None of those failures was traced, so that these were their causes is an inference.
+In the run of 34 s, ranges came at only about 200 KB a second for their first 12 s, though the line was half empty, and then rose to 1,000. We suspect that CUBIC left slow start early. That is what now stands in the way of 15 s.
+
+**Pulls stay as they are.** A late relay makes a node pull from every announcer, each of which then pushes that origin for some seconds. That doubled the relay's bytes for about 8 s after a return. Each remedy cost more elsewhere, in one run of `simulate transfers --nodes 200 --rate 500` each.
+
+| To a pool, p99, ms; pulled, % | A fifth dies | Three tenths are starved, on long links |
+|---|---|---|
+| **As it stands** | 1,200; 2.5 | 3,740; 2.3 |
+| A pull grafts nothing (`no-graft.patch`) | 1,585; 6.6 | |
+| A graft is undone if a push came first (`undo-vain-grafts.patch`) | 1,250; 3.1 | 3,805; 5.2 |
+
+With one eager peer for a node that is behind (`one-eager.patch`), the node was not back on 7 Mbit/s in two runs of two, and in one of two with no grafts as well. We did not try longer waits between pulls, since the first pulls already go to every announcer in turn.
