@@ -182,7 +182,8 @@ func (p *Pool) listRelayed(countMax int, prospectOf func(bucket, uint64) prospec
 		i := p.offered%entries.end() + 1
 		if entries.holds(i) && entries.at(i).offerAt <= tenthsOf(uptimeMs) {
 			e := entries.at(i)
-			if hope := prospectOf(p.waiting.lanes.at(e.lane).bucket, e.expiresAtMs); hope != useless && !p.keeps(e.id) {
+			hope := prospectOf(p.waiting.lanes.at(e.lane).bucket, e.expiresAtMs)
+			if hope != useless && !p.keeps(e.id) {
 				if hope == hasRoom {
 					p.relayedPace.note(crowd, e.expiresAtMs, nowMs)
 				}
@@ -192,7 +193,9 @@ func (p *Pool) listRelayed(countMax int, prospectOf func(bucket, uint64) prospec
 				relayed = append(relayed, e.id)
 			}
 			e.offers = min(e.offers+1, offerDoublingsMax)
-			e.scheduleOffer(uptimeMs)
+			if e.scheduleOffer(uptimeMs); hope == hasRoom { // An offer can be lost, so the next must come while there is still time.
+				e.offerAt = min(e.offerAt, tenthsOf(uptimeMs+max((e.expiresAtMs-nowMs)/3, relayedOfferDelayMs/4)))
+			}
 		}
 		p.offered = i
 	}

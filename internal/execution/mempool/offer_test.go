@@ -386,3 +386,19 @@ func TestARestartedNodeSendsItsBacklogWholeOnlyIfThatIsNeededAndHelps(t *testing
 		}
 	}
 }
+
+func TestANeighboursTransferWhoseOfferWasLostIsOfferedAgainBeforeItExpires(t *testing.T) {
+	const lifeSeconds, lostSeconds = 40, 5
+	h := newHolder(t)
+	backlog := h.hold("a neighbour's", 1, 100, 1)
+	h.nowMs = backlog[0].ExpiresAtMs - 1000*lifeSeconds
+	for range soonBlocks { // They show that there is room.
+		h.mine(nil)
+	}
+	h.refuse(backlog)
+	h.play(lostSeconds)
+	clear(h.refused)
+	if h.play(lifeSeconds - lostSeconds - 5); h.Len() > 0 {
+		t.Errorf("%d are in no block just before their expiry", h.Len())
+	}
+}
