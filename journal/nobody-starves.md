@@ -77,4 +77,33 @@ These are single runs. The virtual ones had 120,000 transfers and an outage of 2
 
 **Wrong guesses.** We blamed the window of 256 KiB, and then the pace of answers. Neither gained anything. The allowance seems to help in virtual time, but showed nothing on real nodes, and rounds of 5 s come near the 8 s allowed for a gap. It was not kept.
 
-The next steps are to ask first the peers that delivered that proposer's last block, and to have holders offer the next blocks' transfers to a peer that had to ask for the last.
+### A second attempt
+
+We asked whether the changes above, or the relay's rule for clogged links, had made this worse. And we tried [allowing two round trips](../experiments/starve/asking-twice.patch), up to 2 s, in the 32 rounds after a stall.
+
+[drifted.patch](../experiments/starve/drifted.patch) makes [a shorter outage](../experiments/starve/short-outage-with-memos.toml) cheap in virtual time. It checks no signatures, has merchants keep their batches, and traces each question. Every run is listed.
+
+| Virtual, 200,000 transfers | Seconds from the return until blocks had 100,000 | 190,000 |
+|---|---|---|
+| `196f6690`, before those changes | 40, 40 | 66, 74 |
+| `c6af5546`, with them | 47, 39 | 79, 54 |
+| The room allows one round trip | 42 | 64 |
+| That, and peers that lacked the last block are not asked first | 34 | 55 |
+| The room allows two | 30, 38 | 50, 56 |
+| That, and those peers are not asked first | 32 | 48 |
+
+Then the whole scenario ran on real nodes, with the lab's own merchants. Each ran once, on four cores of a busy machine, with no builds on them.
+
+| Real, 250,000 transfers | p50; p99, s | Blocks had the backlog by | The longest gap in finality, s | `live` |
+|---|---|---|---|---|
+| `196f6690` | 102; 151 | About terminal+160 s | Not traced | Held, by under 5 s |
+| `c6af5546` | 92; 137 | terminal+145 s | 6.2 | Held |
+| The room allows two round trips | 96; 142 | terminal+150 s | **8.1** | Held |
+
+**Those changes did no harm** that these runs show. **The allowance was not kept.** Again it gained only in virtual time. On real nodes its rounds were longer, and one of 13,150 transfers ended unfinalized.
+
+**The margin is thin.** Finality returns at about terminal+68 s, and `live` allows 120 s more. But a merchant that has waited two minutes asks only every 30 s, so blocks have 90 s, and take about 80. The run that broke `live` shared its cores with builds, and seems to have taken just over 90.
+
+**What stands in the way** on real nodes is not only the room. Merchants make 40,000 to 50,000 calls a second, which fill the four cores. And from about terminal+110 s blocks stop growing, with about half of the backlog left.
+In one run a node's mempool then held under 15,000, and the rest was with merchants who had yet to be taken. The median transfer waited 35 s to be taken, and one in a hundred 110 s. We did not find out how much of that is the throttle's pace, and how much their pauses.
+So the next steps are to trace that, and to let a mempool hold more memos. Having holders offer the next blocks' transfers to a peer that had to ask for the last is also untried.
