@@ -411,3 +411,17 @@ Twice the limit is 2.6 s, and the p99 of the calmest span is 3.5. Machines still
 - **`tight-handoff` is at 0.87 of the release, where 0.7 was wanted.** Its median is 5.0 s, and [execution is under 0.2 of that](a-cheaper-engine.md). The rest is messages that queue for full processors.
 - **`ordinary-day`'s 4.66 s was its handoff,** whose first receipt took 4.7 s in place of 2.8. Afterwards its p99 was 3.38. That run's record was not kept, so we do not know why, or whether the new code is to blame.
 - **`one-core` misses both of its musts,** by 2 s at the median and by 16 MB.
+
+`national-day` then had the whole machine, while busy loops took a fifth of each core. Each pair of columns took turns.
+
+| | `0cb1fb27`, before this work | `d6e0d8ac`, with blocks of 32,768 always | `0cb1fb27` | `c6fb524f` |
+|---|---|---|---|---|
+| p99, s | 6.75, 6.82, **68.8** | **42.2**, 7.21, 7.53 | 7.39, **72.5**, 7.97 | **31.4**, 6.86, 7.29 |
+| The largest node, MB | 600, 584, 637 | 647, 608, 628 | 634, 608, 603 | 627, 590, 602 |
+| µs of a node for each transfer | 75, 71, 84 | 82, 72, 74 | 76, 82, 74 | 74, 67, 70 |
+| Promises | All | `labelled` broke once | All | All |
+
+**One run in three still falls into [a lasting overload](nobody-starves.md#why-national-day-collapses),** with the cores only three quarters busy. It is milder, by one run. The older code kept its promises here too, so these runs do not show that the breach of `live` is gone.
+
+**Memory has grown.** A model that overloaded validators of one core saw peaks of 635 to 669 MB, against 584 to 586 before this work. Huge pages, larger blocks in a backlog and the heap's larger room each add some.
+We kept them, since a collector that is squeezed begins a collapse, and we had no time to measure a smaller room.

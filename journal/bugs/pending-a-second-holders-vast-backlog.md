@@ -14,3 +14,7 @@ and blocks take what was offered. At the end of an overload the first and the la
 **Tests.** `TestAVastBacklogThatOnlyASecondHolderHasIsPaidBeforeItExpires` left 10,182 of 60,000 unpaid. `TestAVastBacklogAtOneNodeIsSoonPaidHoweverLongItMayLive` left 22,523 of a client's 90,000 after 75 s, and 41,310 of a neighbour's. Now neither leaves any.
 
 **Cost.** While it hurries a holder sends 64 bytes for each transfer: 1.3 Mbit/s for a backlog of 100,000. It was not tried among thousands of holders.
+
+**It was not enough.** A model that tested this on real nodes still saw 2,931 and 1,922 of 70,000 expire, and 28,618 of 120,000. An offer that was lost came again only 40 s later, whatever the expiry.
+It now comes within a third of the life that is left (`TestANeighboursTransferWhoseOfferWasLostIsOfferedAgainBeforeItExpires`). In one run each, all of the 70,000 were then paid, but 23,490 of the 120,000 still expired.
+By reading, peers' requests for them are dropped beyond a burst (`receiveWant`). That is open, and has no test.
