@@ -321,24 +321,26 @@ The terms are those of the earlier runs: CUBIC, round trips of 420 to 460 ms on 
 
 Each column is one run, on machines of its own, and none was void. Every promise held in all.
 
-| | [`fde65e69`](../docs/runs/switch-day-400-fde65e69-small-packets.json) | [`599bd686`](../docs/runs/switch-day-400-599bd686-small-packets.json) | [`2df4a46f`](../docs/runs/switch-day-400-2df4a46f-small-packets.json) | @E_LINK@ |
+| | [`fde65e69`](../docs/runs/switch-day-400-fde65e69-small-packets.json) | [`599bd686`](../docs/runs/switch-day-400-599bd686-small-packets.json) | [`2df4a46f`](../docs/runs/switch-day-400-2df4a46f-small-packets.json) | [`50a23e26`](../docs/runs/switch-day-400-50a23e26-small-packets.json) |
 |---|---|---|---|---|
 | What it adds | [Dead proposers](bugs/tail-1-dead-ranks-cost-a-second-each.md) | [Tellers](tellers.md), [carrying down](carrying-down.md), [returners](returners.md), a cheaper node | [The returning fifth](when-a-fifth-returns.md) | [A node's own pressure](bugs/pressure-doubled-a-dead-ranks-window.md) |
-| The wait: p50; p99, s | 4.09; **6.95** | 3.36; **6.57** | 3.18; **7.48** | @E_WAIT@ |
-| p99 as the fifth dies (30 to 90 s); as it returns (90 to 120) | 7.2; 6.9 | 4.7; 7.4 | 7.5; 5.2 | @E_SPANS@ |
-| From a block's turn to the median vote; to the median receipt, with a fifth down, ms | 1,075; 2,825 | 605; 1,965 | 547; 1,844 | @E_VOTE@ |
-| The slowest returner, s | 56 | 21 | 21 | @E_RET@ |
-| The median node after the handoff, in cores | 0.138 | 0.138 | 0.116 | @E_CORES@ |
-| Lost to the hosts: the median machine; the worst | 2; 19.6% | 3; 17% | 7; 11% | @E_STEAL@ |
+| The wait: p50; p99, s | 4.09; **6.95** | 3.36; **6.57** | 3.18; **7.48** | 3.13; 5.15 |
+| p99 as the fifth dies (30 to 90 s); as it returns (90 to 120) | 7.2; 6.9 | 4.7; 7.4 | 7.5; 5.2 | 4.9; 5.6 |
+| From a block's turn to the median vote; to the median receipt, with a fifth down, ms | 1,075; 2,825 | 605; 1,965 | 547; 1,844 | 539; 1,856 |
+| The slowest returner, s | 56 | 21 | 21 | 20 |
+| The median node after the handoff, in cores | 0.138 | 0.138 | 0.116 | 0.125 |
+| Lost to the hosts: the median machine; the worst | 2; 19.6% | 3; 17% | 7; 11% | 1; 4% |
 
 - **In the first, most blocks lost a whole round trip,** waiting 460 ms for transfers that parity should have given. A block and its parity did not fit TCP's first window, which packets of 60,000 bytes had hidden.
 - **In the second the p99 was the return.** Returners took back their duties and their places in the relay before they could do them.
 - **In the third it was one gap of 4.75 s,** with only two dead ranks. The log of slow blocks showed that, and it led to the cause: a backup on a busy machine gave each dead rank 2 s.
   That block then had 4,123 transfers, and was heard after 1.5 s, since its 29 KB take two more round trips on cold connections.
   The first run had such a window too. It may also have been part of the gap of 3.7 s at `04ccd864`, whose logs cannot show it.
-@E_TEXT@
+- **The fourth passed.** It had the quietest machines, and its kill left a gap of only 2.0 s, so one run does not show what the last remedy gained. Its p99 is again the return, and most of those transfers first met a node that was syncing.
+
 **The first mixed network finalized nothing, and that was our mistake.** We gave `--release` to half of the machines only. It changes the beacon genesis, so the halves were two networks, which banned each other.
-@N_TEXT@
+In the second, half ran `50a23e26` and half `b180da5f`. **Every promise held,** and nodes banned peers for the same reasons as beside it, which are the strangers'.
+Its median was 4.08 s, like the first run's above. Its p99 was **9.05 s**, set by the first ten seconds, which had only three blocks. We did not trace that, and played no network of `b180da5f` alone.
 
 ### 3,200 nodes: `1ae70e0a`
 
