@@ -729,6 +729,7 @@ The ones that are still open are in the README's [known issues](../../README.md#
 - [On a slow clock and a slow line, a fresh read lacked a final payment](record-14-a-slow-line-hid-a-slow-clock.md)
 - [Just after a step of the clock, a fresh read lacked a final payment](load-2-a-step-of-the-clock-went-unseen.md)
 - [Each rank that had just died cost a second](tail-1-dead-ranks-cost-a-second-each.md)
+- [A page of headers was short while the head was in doubt](ci-a-short-page-of-headers.md)
 - [A backup on a busy machine gave each dead rank 2 s](pressure-doubled-a-dead-ranks-window.md)
 - [With huge pages, a node kept its peak memory](huge-pages-kept-a-nodes-peak.md)
 - [A long poll that ended early said `syncing`](a-long-poll-that-ended-early-had-no-holder.md)

@@ -67,7 +67,14 @@ func (s *Server) getHeaders(w http.ResponseWriter, r *http.Request) error {
 		return refusal(err)
 	}
 	if !s.recency().Sure() {
+		listed := len(tags)
 		tags = slices.DeleteFunc(tags, func(tag query.BlockTag) bool { return tag.View == query.ViewHead })
+		// A short page would say that the node's history ends there.
+		if final := s.Chain.Status().Finalized; final != nil && len(tags) < listed {
+			if tags, err = s.Chain.Headers(min(from, final.Height), headersPerPage); err != nil {
+				return refusal(err)
+			}
+		}
 	}
 	answer := rest.Headers{Blocks: make([]rest.BlockSummary, len(tags))}
 	for i := range tags {

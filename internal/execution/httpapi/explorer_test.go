@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchmont-pay/larchmont/internal/engineapi"
+	"github.com/larchmont-pay/larchmont/internal/platform/p2p/p2ptest"
 	"github.com/larchmont-pay/larchmont/protocol/network"
 	"github.com/larchmont-pay/larchmont/protocol/rest"
 )
@@ -76,4 +77,20 @@ func TestTheNetworkFileIsServedWithoutItsOpeningBalances(t *testing.T) {
 	if served.Name() != n.file.Revision().Name() || served.ChainID() != n.Chain.ChainID() {
 		t.Errorf("it is %s", served.Name())
 	}
+}
+
+func TestAPageOfHeadersIsFullWhileTheHeadIsLeftOut(t *testing.T) {
+	p2ptest.Bubble(t, func(t *testing.T) {
+		n := stakedNode(t, nil)
+		for range headersPerPage {
+			n.payShop(0)
+		}
+		head := n.propose()
+		n.nowMs.Add(2000)
+		n.hear(head.Header.TimeMs + 1000) // The validators have been heard since, so the chain has paused.
+		page := decode[rest.Headers](n.get("/v1/headers"), 200).Blocks
+		if len(page) != headersPerPage || page[0].Hash != head.Header.Parent {
+			t.Errorf("%d blocks, from %+v", len(page), page[0])
+		}
+	})
 }
